@@ -14,5 +14,5 @@ figures come from a busy machine, and only those taken side by side can be compa
 | the network | [links and rates](links-and-rates.md), [packing bf16](packing.md), [RDMA](rdma.md), [dead links](dead-links.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
 | operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md) |
 | testing | [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md) |
-| figures | [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md) |
+| figures | [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md) |
 | bugs | each that the last two rounds met has a file named `bug-NAME.md`. Earlier ones were found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md) |

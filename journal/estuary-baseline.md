@@ -32,7 +32,8 @@ In all ten runs, `failed_turns` and `wrong_blocks` were 0, no turn was shed or f
 | archive | new, **disturbed** | 961 | 37.2 | 8.2 | 0.00021 | 0 | 12,203 | 28.1 | 148 | 20.69 GB | 388 |
 
 **The new code's `archive` run cannot be compared.** During its 149 s the virtual cores waited 2,082 s for the physical host's, which is 14 of the 32 on average.
-In each of the other five turns they waited less than 4 s. That is probably why it was slow, but the run was not repeated, so a regression is not ruled out. Repeat this pair first.
+In each of the other five turns they waited less than 4 s. A second run of the new code alone, at dae8913c, waited 292 s for its host. It had a tail of 815 ms, a median of 4.2, a miss ratio of 0.0019 and 6,877 µs a turn.
+The old code has not been run under such a disturbance, so a regression is not ruled out. Repeat this pair first.
 
 ## What differs by more than 10%
 
