@@ -4,10 +4,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from guest import Guest, eventually
-from nodes import BLOCK_BYTES, Cluster
+from nodes import BLOCK_BYTES, Cluster, Node
 
 BLOCKS = 48
 BYTES = BLOCKS * BLOCK_BYTES
+MODEL_BYTES = 24_000_000
 FALLBACK = "fall back from RDMA to TCP"
 
 
@@ -18,6 +19,16 @@ def by_verbs(sender: Guest, receiver: Guest, payload_bytes: int) -> Iterator[Non
     yield
     assert sum(receiver.received_by_cards()) - cards >= payload_bytes
     assert sender.sent_by_tcp() - tcp < payload_bytes / 10
+
+
+def publish(nodes: list[Node]) -> list[Node]:
+    """Saves a model of two shards through the first node, and returns its holders."""
+    folder = f"/tmp/{nodes[0].name}-model"
+    nodes[0].guest.run(f"mkdir {folder}")
+    for shard in "ab":
+        nodes[0].guest.run(f"head -c {MODEL_BYTES // 2 + 1} /dev/urandom >{folder}/{shard}")
+    nodes[0].cli(f"publish model 1 {folder}")
+    return [node for node in nodes if node.cli("status")["saved_shards"]]
 
 
 def test_turns_that_change_host_use_every_card(guests: list[Guest], cluster: Cluster) -> None:
@@ -74,22 +85,36 @@ def test_a_node_that_may_not_lock_its_arena_says_so_and_copies(guests: list[Gues
 def test_a_rollout_reaches_hosts_with_and_without_a_device(guests: list[Guest], cluster: Cluster) -> None:
     first, second, third = guests
     nodes = cluster.start([first, first, second, second, third])
-    first.run(f"mkdir /tmp/{nodes[0].name}-model && cd /tmp/{nodes[0].name}-model && touch a b")
-    first.run(f"for shard in /tmp/{nodes[0].name}-model/*; do head -c 12000001 /dev/urandom >$shard; done")
-    nodes[0].cli(f"publish model 1 /tmp/{nodes[0].name}-model")
-    holders = [node for node in nodes if node.cli("status")["saved_shards"]]
+    holders = publish(nodes)
     before = sum(first.received_by_cards() + second.received_by_cards())
     counted = sum(node.rdma()["received_bytes"] for node in nodes)
+    sent_plainly = nodes[4].cli("status")["sent_bytes"]
 
     nodes[0].cli("rollout model 1")
 
     for node in nodes:
         node.guest.run(node.engine("weights model 1"))
-    # A holder reads its own disk, and the host without a device may relay to any one of the others.
-    at_least = (sum(node not in holders for node in nodes[:4]) - 1) * 24_000_000
-    assert at_least > 0
+    # A holder reads its own disk. The others get by verbs all that the host without a device has not relayed.
+    relayed = nodes[4].cli("status")["sent_bytes"] - sent_plainly
+    at_least = sum(node not in holders for node in nodes[:4]) * MODEL_BYTES - relayed
     assert sum(node.rdma()["received_bytes"] for node in nodes) - counted >= at_least
     assert sum(first.received_by_cards() + second.received_by_cards()) - before >= at_least
+
+
+def test_a_rollout_between_hosts_with_devices_goes_by_verbs(guests: list[Guest], cluster: Cluster) -> None:
+    first, second, _ = guests
+    nodes = cluster.start([first, first, second, second])
+    holders = publish(nodes)
+    assert len(holders) == 2
+    before = sum(first.received_by_cards() + second.received_by_cards())
+    counted = [node.rdma()["received_bytes"] for node in nodes]
+
+    nodes[0].cli("rollout model 1")
+
+    for node, then in zip(nodes, counted, strict=True):
+        node.guest.run(node.engine("weights model 1"))
+        assert node in holders or node.rdma()["received_bytes"] - then >= MODEL_BYTES
+    assert sum(first.received_by_cards() + second.received_by_cards()) - before >= 2 * MODEL_BYTES
 
 
 def test_fragments_go_to_and_come_from_other_hosts_drives(guests: list[Guest], cluster: Cluster) -> None:
