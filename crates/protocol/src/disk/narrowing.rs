@@ -111,14 +111,17 @@ impl Placement<'_> {
         let first = &self.ranked[..self.layout.fragments().len().min(self.ranked.len())];
         let holders = narrowing.map_or(first, |it| &it.holders);
         let there = Vec::from_iter(self.locations.0.iter().copied().filter(|(at, _)| holders.contains(at)));
-        if step != Step::Drop && narrower().any(|it| matching(&there, it).len() > it.needed()) {
+        let layout = narrowing.map_or(self.layout, |it| it.layout);
+        if step != Step::Drop
+            && narrower().any(|it| matching(&there, it).len() >= it.needed() + layout.parity().max(1))
+        {
             return if narrowing.is_some() { Step::Drop } else { Step::Wait };
         }
-        let is_too_wide = |it: &&Narrowing| it.is_due && own.needed() >= it.holders.len();
+        let is_too_wide = |it: &&Narrowing| it.is_due && own.needed() > layout.data();
         if step != Step::Stay || narrowing.filter(is_too_wide).is_none() {
             return step;
         }
-        let is_begun = narrower().any(|it| it.needed() < holders.len() && self.family(it).is_readable());
+        let is_begun = narrower().any(|it| it.needed() <= layout.data() && self.family(it).is_readable());
         match self.sources(own) {
             from if from.is_empty() => Step::Stay,
             from if from[0] == (self.me, own) && !is_begun => Step::Narrow(from),

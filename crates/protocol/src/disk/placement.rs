@@ -39,14 +39,12 @@ pub enum Step {
     Copy(NodeId),
     /// It erases the fragment, if it finds the same when those who are about to erase theirs are left out.
     Drop,
-    /// It makes a lost fragment again.
+    /// It makes lost fragments again. It makes all, since their new holders may have no round due.
     Rebuild {
-        /// Which.
-        lost: Fragment,
+        /// Which, and for which member.
+        lost: Vec<(NodeId, Fragment)>,
         /// From these.
         from: Vec<(NodeId, Fragment)>,
-        /// For this member.
-        to: NodeId,
     },
     /// It joins these, and cuts the chunk anew in [`Placement::layout`] for the first of [`Placement::ranked`].
     Recut(Vec<(NodeId, Fragment)>),
@@ -65,10 +63,11 @@ impl Placement<'_> {
         if planned.values().any(|node| self.unheard.contains(node)) {
             return Step::Wait;
         }
-        if let Some((lost, from)) = to_rebuild(self.me, &siblings)
-            && let Some(&to) = planned.get(&lost)
+        if let Some((lost, from)) = to_rebuild(self.me, &siblings, self.layout)
+            && let lost = Vec::from_iter(lost.into_iter().filter_map(|it| Some((*planned.get(&it)?, it))))
+            && !lost.is_empty()
         {
-            return Step::Rebuild { lost, from, to };
+            return Step::Rebuild { lost, from: from.0.into_vec() };
         }
         match (placed.get(&own), planned.get(&own)) {
             (Some(home), _) if *home != self.me => Step::Drop,
@@ -89,7 +88,7 @@ impl Placement<'_> {
             return None;
         }
         let mut narrower = self.locations.0.iter().map(|(_, it)| *it).filter(|it| it.needed() <= needed);
-        if narrower.clone().any(|it| self.homes(it).0.len() > it.needed()) {
+        if narrower.clone().any(|it| self.homes(it).0.len() >= it.needed() + self.layout.parity()) {
             return Some(Step::Drop);
         }
         if narrower.any(|it| self.family(it).is_readable()) {
@@ -110,7 +109,7 @@ impl Placement<'_> {
 
     /// Of the family of `one`: the fragments that are where they belong, and where the others should go.
     fn homes(&self, one: Fragment) -> (BTreeMap<Fragment, NodeId>, BTreeMap<Fragment, NodeId>) {
-        let family = Vec::from_iter(one.family().filter(|it| self.layout.has_parity() || !it.is_parity()));
+        let family = Vec::from_iter(one.family().take(one.needed() + self.layout.parity()));
         let first = &self.ranked[..family.len().min(self.ranked.len())];
         let Locations(mut there) = self.family(one);
         there.retain(|(holder, _)| first.contains(holder));

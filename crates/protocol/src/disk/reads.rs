@@ -2,7 +2,7 @@
 //!
 //! Only so many bytes are under way at once: enough to keep a link and several drives busy. Turns are served in the
 //! order in which they would finish if they shared that equally, so a small one goes first. Of a chunk's fragments,
-//! those of the least busy holders are read. If one is late or lacking, the fragment that was left out takes its place.
+//! those of the least busy holders are read. If one is late or lacking, a fragment that was left out takes its place.
 //!
 //! Bytes appear only as a handle `B`.
 

@@ -157,14 +157,16 @@ impl Siblings {
     }
 }
 
-/// The fragment that `me` should make again, and those from which. Of the holders that are left, only one does.
-pub fn to_rebuild(me: NodeId, locations: &Locations) -> Option<(Fragment, Vec<(NodeId, Fragment)>)> {
+/// The fragments that `me` should make again, and those from which. Of the holders that are left, only one does.
+pub fn to_rebuild(me: NodeId, locations: &Locations, layout: Layout) -> Option<(Vec<Fragment>, Locations)> {
     let mut left: Vec<_> = locations.usable().collect();
     left.sort_by_key(|&(holder, fragment)| (fragment, holder));
     left.dedup_by_key(|(_, fragment)| *fragment);
     let &(_, first) = left.first().filter(|(holder, _)| *holder == me)?;
-    let lost = first.family().find(|fragment| left.iter().all(|(_, it)| it != fragment))?;
-    Some((lost, left))
+    let family = first.family().take(first.needed() + layout.parity());
+    let lost = Vec::from_iter(family.filter(|fragment| left.iter().all(|(_, it)| it != fragment)));
+    left.truncate(first.needed());
+    (!lost.is_empty()).then(|| (lost, Locations(left.into())))
 }
 
 /// Whether more of a chunk's different fragments would lie on different holders, if `new` joined `locations`.

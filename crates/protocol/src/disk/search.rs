@@ -228,9 +228,8 @@ impl Search {
     }
 
     fn has_reached_goal(&self) -> bool {
-        let wants_parity = self.goal == Goal::Whole && self.layout.on_hosts(self.near).has_parity();
-        self.goal != Goal::Census
-            && self.found.iter().all(|locations| locations.surplus() >= Some(wants_parity.into()))
+        let parity = if self.goal == Goal::Whole { self.layout.on_hosts(self.near).parity() } else { 0 };
+        self.goal != Goal::Census && self.found.iter().all(|locations| locations.surplus() >= Some(parity))
     }
 }
 

@@ -14,14 +14,14 @@ use crate::directory::Topology;
 const HORIZON: usize = 16;
 const MAX_DATA_FRAGMENTS: u8 = 12;
 
-/// How a chunk is cut: into `data` equal fragments, and perhaps their XOR.
+/// How a chunk is cut: into `data` equal fragments, and `parity` more. Any `data` of them restore it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Layout {
     data: u8,
-    parity: bool,
+    parity: u8,
 }
 
-/// One of a chunk's fragments. It says into how many the chunk was cut, so those of two layouts are never mixed.
+/// One of a chunk's fragments. It says into how many the chunk was cut, so those of two cuts are never mixed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u8", into = "u8")]
 pub struct Fragment(u8);
@@ -101,15 +101,28 @@ pub fn writable(
 }
 
 impl Layout {
+    /// With more, some choices of fragments would not restore their chunk.
+    pub const MAX_PARITY: u8 = 4;
+
+    /// `None` unless there are 1 to 12 of `data`, and at most [`Self::MAX_PARITY`].
+    pub fn new(data: u8, parity: u8) -> Option<Self> {
+        let is_valid = (1..=MAX_DATA_FRAGMENTS).contains(&data) && parity <= Self::MAX_PARITY;
+        is_valid.then_some(Self { data, parity })
+    }
+
     /// The same or a narrower one, for `holders` that are [`writable`].
     ///
-    /// The parity makes up for one fragment, so a chunk outlasts a rack only if no rack has two. With a single rack,
+    /// A chunk outlasts a rack only if no rack has more of its fragments than there is parity. With a single rack,
     /// or without parity, nothing is gained by that.
     pub fn among(self, topology: &Topology, holders: &[NodeId]) -> Self {
         let members = Vec::from_iter(holders.iter().filter_map(|id| topology.member(id.key)));
-        let is_first = |&at: &usize| members[..at].iter().all(|other| !other.shares_rack_with(members[at]));
-        let racks = (0..members.len()).filter(is_first).count();
-        self.on_hosts(if self.parity && racks > 1 { racks } else { holders.len() })
+        let earlier_in_rack =
+            |at: usize| members[..at].iter().filter(|it| it.shares_rack_with(members[at])).count();
+        let places = |per_rack| (0..members.len()).filter(|at| earlier_in_rack(*at) < per_rack).count();
+        let outlasts_a_rack = |layout: &Self| places(layout.parity()) >= layout.fragments().len();
+        let mut widest_first =
+            (2..=holders.len().min(self.fragments().len())).rev().map(|it| self.on_hosts(it));
+        widest_first.find(outlasts_a_rack).unwrap_or(self.on_hosts(holders.len()))
     }
 
     /// The same for the [`members`] of `stripe` that count, whether or not they could take a fragment now.
@@ -121,20 +134,31 @@ impl Layout {
         self.among(topology, &Vec::from_iter(one_a_host.map(|member| member.id)))
     }
 
-    /// The same or a narrower one, whose fragments fit on this many hosts. Parity is given up last.
+    /// The same or a narrower one, whose fragments fit on this many hosts. From two on, its share of parity is no less.
     pub fn on_hosts(self, hosts: usize) -> Self {
-        let parity = self.parity && hosts > 1;
-        Self { data: hosts.saturating_sub(parity.into()).clamp(1, self.data.into()) as u8, parity }
+        let width = hosts.clamp(1, self.fragments().len()) as u8;
+        let parity = (width * self.parity).div_ceil(self.data + self.parity).min(width - 1);
+        Self { data: width - parity, parity }
+    }
+
+    /// How many fragments restore a chunk.
+    pub fn data(self) -> usize {
+        self.data.into()
+    }
+
+    /// How many fragments a chunk can lose.
+    pub fn parity(self) -> usize {
+        self.parity.into()
     }
 
     /// Whether a chunk outlasts the loss of one fragment.
     pub fn has_parity(self) -> bool {
-        self.parity
+        self.parity > 0
     }
 
     /// Its fragments, the parity last.
     pub fn fragments(self) -> impl ExactSizeIterator<Item = Fragment> {
-        (0..self.data + u8::from(self.parity)).map(move |index| Fragment(self.data << 4 | index))
+        (0..self.data + self.parity).map(move |index| Fragment(self.data << 4 | index))
     }
 
     /// What a chunk of this size takes on all the drives together.
@@ -145,20 +169,23 @@ impl Layout {
 
 impl Default for Layout {
     fn default() -> Self {
-        Self { data: 3, parity: true }
+        Self { data: 3, parity: 1 }
     }
 }
 
-/// As in `3+1` or `1+0`.
+/// As in `6+2` or `1+0`.
 impl FromStr for Layout {
     type Err = ();
 
     fn from_str(text: &str) -> Result<Self, ()> {
         let (data, parity) = text.split_once('+').ok_or(())?;
-        match (data.parse(), parity) {
-            (Ok(data @ 1..=MAX_DATA_FRAGMENTS), "0" | "1") => Ok(Self { data, parity: parity == "1" }),
-            _ => Err(()),
-        }
+        Self::new(data.parse().map_err(drop)?, parity.parse().map_err(drop)?).ok_or(())
+    }
+}
+
+impl fmt::Display for Layout {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}+{}", self.data, self.parity)
     }
 }
 
@@ -171,19 +198,19 @@ impl Fragment {
         usize::from(self.0 >> 4)
     }
 
-    /// Its place among them. That of the parity is [`Self::needed`].
+    /// Its place among them. That of the first parity is [`Self::needed`].
     pub fn index(self) -> usize {
         usize::from(self.0 & 0xf)
     }
 
-    /// Whether it is the XOR of the others.
+    /// Whether it is computed from the data, and no part of it.
     pub fn is_parity(self) -> bool {
-        self.index() == self.needed()
+        self.index() >= self.needed()
     }
 
-    /// It and the others that it goes with, the parity included.
+    /// It and all that it may go with. Layouts that differ only in their parity have fragments in common.
     pub fn family(self) -> impl Iterator<Item = Self> {
-        Layout { data: self.0 >> 4, parity: true }.fragments()
+        Layout { data: self.0 >> 4, parity: Layout::MAX_PARITY }.fragments()
     }
 }
 
@@ -192,7 +219,8 @@ impl TryFrom<u8> for Fragment {
     type Error = &'static str;
 
     fn try_from(byte: u8) -> Result<Self, Self::Error> {
-        let is_valid = (1..=MAX_DATA_FRAGMENTS).contains(&(byte >> 4)) && byte & 0xf <= byte >> 4;
+        let is_valid =
+            (1..=MAX_DATA_FRAGMENTS).contains(&(byte >> 4)) && byte & 0xf < (byte >> 4) + Layout::MAX_PARITY;
         is_valid.then_some(Self(byte)).ok_or("no layout has this fragment")
     }
 }

@@ -95,7 +95,7 @@ mod stripes {
     }
 
     #[test]
-    fn no_rack_gets_two_fragments_unless_there_is_only_one() {
+    fn no_rack_gets_more_fragments_than_there_is_parity_unless_there_is_only_one() {
         let placed = |racks: &str, usual: &str, unusable: &[u64]| {
             let places =
                 racks.split(' ').zip(["a", "b", "c", "d", "e", "f"]).map(|(rack, host)| (host, Some(rack)));
@@ -112,13 +112,23 @@ mod stripes {
         assert_eq!(placed("w w w x x x", "3+1", &[]), [0, 3]);
         assert_eq!(placed("w w w x x x", "3+0", &[]), [0, 3, 1]);
         assert_eq!(placed("w w w w w x", "3+1", &[5]), [0, 1, 2, 3]);
+        assert_eq!(placed("w w x x y y", "6+2", &[]), [0, 2, 4, 1, 3, 5]);
+        assert_eq!(placed("w w w x x y", "6+2", &[]), [0, 3, 5, 1, 4]);
+        assert_eq!(placed("w w w x x x", "8+4", &[]), [0, 3, 1, 4]);
     }
 
     #[test]
     fn fewer_hosts_get_fewer_fragments_and_keep_the_parity_longest() {
         let layouts = [1, 2, 3, 4, 9].map(|hosts| Layout::default().on_hosts(hosts));
         assert_eq!(layouts, ["1+0", "1+1", "2+1", "3+1", "3+1"].map(|text| text.parse().unwrap()));
-        assert!(["0+1", "3+2", "13+1", "3"].iter().all(|text| text.parse::<Layout>().is_err()));
+        assert!(["0+1", "3+5", "13+1", "3"].iter().all(|text| text.parse::<Layout>().is_err()));
+        let on_hosts = |usual: &str, hosts| usual.parse::<Layout>().unwrap().on_hosts(hosts).to_string();
+        assert_eq!(
+            [0, 2, 4, 5, 7, 9].map(|it| on_hosts("6+2", it)),
+            ["1+0", "1+1", "3+1", "3+2", "5+2", "6+2"]
+        );
+        assert_eq!([2, 6, 11].map(|it| on_hosts("8+4", it)), ["1+1", "4+2", "7+4"]);
+        assert_eq!([2, 3].map(|it| on_hosts("1+4", it)), ["1+1", "1+2"]);
     }
 
     #[test]
@@ -167,8 +177,9 @@ mod stripes {
         topology.learn_member(member(NodeId { incarnation: Incarnation(2), ..node(0) }, "a", None));
 
         assert_eq!([review(&topology), review(&topology)], [vec![stripe], vec![]]);
-        let rebuilds = |me, left: &[u64]| to_rebuild(node(me), &on(left)).map(|(lost, _)| lost);
-        assert_eq!([1, 2, 3].map(|me| rebuilds(me, &[1, 2, 3])), [Some(fragment(0)), None, None]);
+        let rebuilds =
+            |me, left: &[u64]| to_rebuild(node(me), &on(left), Layout::default()).map(|(lost, _)| lost);
+        assert_eq!([1, 2, 3].map(|me| rebuilds(me, &[1, 2, 3])), [Some(vec![fragment(0)]), None, None]);
         assert_eq!([rebuilds(0, &[0, 1, 2, 3]), rebuilds(0, &[0, 1])], [None, None]);
     }
 
@@ -244,9 +255,8 @@ mod placements {
                 Some((me, own, view.step(own))).filter(|(.., step)| *step != Step::Stay)
             };
             match locations.0.iter().find_map(step) {
-                Some((_, fragment, Step::Copy(to)) | (_, _, Step::Rebuild { lost: fragment, to, .. })) => {
-                    locations.0.push((to, fragment))
-                }
+                Some((_, fragment, Step::Copy(to))) => locations.0.push((to, fragment)),
+                Some((.., Step::Rebuild { lost, .. })) => locations.0.extend(lost),
                 Some((me, own, Step::Drop)) => locations.0.retain(|it| *it != (me, own)),
                 Some(step) => panic!("{step:?}"),
                 None => return locations.0.to_vec(),
@@ -714,6 +724,33 @@ mod reads {
             let (parity, _) = drain(&mut plan);
             deliver(&mut plan, &parity);
             assert_eq!((holders(&parity), drain(&mut plan).1), (vec![node(3)], restoring([1, 2, 3])));
+        }
+    }
+
+    #[test]
+    fn as_many_holders_may_fail_as_there_is_parity_and_no_more() {
+        let layout = Layout::new(8, 4).unwrap();
+        for failing in [4, 5] {
+            let mut plan = ReadPlan::new(node(99), ReadLimits::new(None));
+            plan.want(
+                vec![(chunk(0, MIB), Locations((0..).map(node).zip(layout.fragments()).collect()))],
+                true,
+            );
+            let (pulls, _) = drain(&mut plan);
+            assert_eq!(holders(&pulls), Vec::from_iter((0..8).map(node)));
+            deliver(&mut plan, &pulls[failing..]);
+
+            pulls[..failing].iter().for_each(|(id, ..)| plan.broke(*id, true));
+
+            let (parity, mut outcome) = drain(&mut plan);
+            deliver(&mut plan, &parity);
+            outcome.extend(drain(&mut plan).1);
+            outcome.retain(|it| !matches!(it, ReadAction::Cancel(_)));
+            let (id, rest) = (chunk(0, 0).id, layout.fragments().skip(4).map(|it| (it, ())).collect());
+            assert_eq!(
+                outcome,
+                [if failing == 4 { ReadAction::Restore(id, rest) } else { ReadAction::Miss(id) }]
+            );
         }
     }
 

@@ -9,6 +9,7 @@ mod idle;
 mod keys;
 mod marks;
 mod overload;
+mod parity;
 mod scale;
 mod seats;
 mod simulator;

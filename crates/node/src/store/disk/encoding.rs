@@ -1,7 +1,7 @@
 //! A chunk as one string of bytes, and that string as fragments.
 //!
 //! The string is a frame with the [`Header`], its checksum, and then the blocks. It is padded with zeros and cut into equal parts,
-//! and the parity is their XOR. Two writers of one chunk must arrive at the same string, since a reader may mix their
+//! to which [`parity`] adds more. Two writers of one chunk must arrive at the same string, since a reader may mix their
 //! fragments. So whether it is packed depends on its bytes alone, and on no setting.
 
 use std::io::{self, Read};
@@ -13,9 +13,11 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_packing::{Unpacker, max_packed_bytes, pack, pays};
 use tensorkeel_protocol::disk::{Fragment, Layout};
 
+use super::parity::{self, Recovery};
+
 /// With its length and its checksum. That is more than the longest keys need.
 pub(super) const MAX_HEADER_BYTES: u32 = 20 << 10;
-/// A layout has fewer fragments than this, and so needs less padding.
+/// A layout has fewer data fragments than this, and so needs less padding.
 const PADDING: [u8; 16] = [0; _];
 
 /// The bytes of one fragment.
@@ -44,7 +46,7 @@ pub(super) struct Encoded {
     header: Vec<u8>,
     packed: Option<Vec<u8>>,
     fragment_bytes: usize,
-    parity: Vec<u8>,
+    parity: Vec<Vec<u8>>,
 }
 
 /// The blocks' bytes, read from enough fragments. Nothing is verified here.
@@ -58,6 +60,8 @@ pub(super) struct Joined {
     fragments: Vec<(Fragment, Bytes)>,
     fragment_bytes: usize,
     position: usize,
+    /// For the absent data fragment at this index.
+    recovery: Option<(usize, Recovery)>,
 }
 
 impl Encoded {
@@ -67,15 +71,10 @@ impl Encoded {
         let header = header(packed.is_some(), chunk.infos());
         let data = || layout.fragments().filter(|fragment| !fragment.is_parity());
         let block_bytes = packed.as_ref().map_or(chunk.bytes() as usize, Vec::len);
-        let fragment_bytes = (header.len() + block_bytes).div_ceil(data().count());
+        let fragment_bytes = (header.len() + block_bytes).div_ceil(layout.data());
         let mut this = Self { chunk, header, packed, fragment_bytes, parity: Vec::new() };
-        if layout.has_parity() {
-            let mut parity = this.parts_in(0..fragment_bytes).concat();
-            for fragment in data().skip(1) {
-                this.parts(fragment).into_iter().fold(0, |at, part| at + xor(&mut parity[at..], part));
-            }
-            this.parity = parity;
-        }
+        let parts = Vec::from_iter(data().map(|fragment| this.parts(fragment)));
+        this.parity = parity::encode(&parts, fragment_bytes, layout.parity());
         this
     }
 
@@ -88,7 +87,7 @@ impl Encoded {
     pub(super) fn parts(&self, fragment: Fragment) -> Vec<&[u8]> {
         let start = fragment.index() * self.fragment_bytes;
         if fragment.is_parity() {
-            vec![&self.parity]
+            vec![&self.parity[fragment.index() - fragment.needed()]]
         } else {
             self.parts_in(start..start + self.fragment_bytes)
         }
@@ -109,18 +108,8 @@ impl Encoded {
 
 impl Decoder {
     /// Also gives what the header says of the blocks. `None` if the fragments do not fit together.
-    pub(super) fn new(mut fragments: Vec<(Fragment, Bytes)>) -> Option<(Vec<BlockInfo>, Self)> {
-        fragments.sort_by_key(|(fragment, _)| *fragment);
-        fragments.dedup_by_key(|(fragment, _)| *fragment);
-        let (needed, fragment_bytes) =
-            fragments.first().map(|(it, bytes)| (it.needed(), slice(bytes).len()))?;
-        fragments.truncate(needed);
-        let fits =
-            |(it, bytes): &(Fragment, Bytes)| (it.needed(), slice(bytes).len()) == (needed, fragment_bytes);
-        if fragments.len() < needed || fragment_bytes == 0 || !fragments.iter().all(fits) {
-            return None;
-        }
-        let mut joined = Joined { fragments, fragment_bytes, position: 0 };
+    pub(super) fn new(fragments: Vec<(Fragment, Bytes)>) -> Option<(Vec<BlockInfo>, Self)> {
+        let mut joined = Joined::new(fragments)?;
         let (encoding, blocks) = read_header(&mut joined)?;
         let this = match encoding {
             Encoding::Raw => Self::Raw(joined),
@@ -139,6 +128,36 @@ impl Read for Decoder {
     }
 }
 
+impl Joined {
+    /// `None` if the fragments are too few, or do not fit together.
+    fn new(mut fragments: Vec<(Fragment, Bytes)>) -> Option<Self> {
+        fragments.sort_by_key(|(fragment, _)| *fragment);
+        fragments.dedup_by_key(|(fragment, _)| *fragment);
+        let (needed, fragment_bytes) =
+            fragments.first().map(|(it, bytes)| (it.needed(), slice(bytes).len()))?;
+        fragments.truncate(needed);
+        let fits =
+            |(it, bytes): &(Fragment, Bytes)| (it.needed(), slice(bytes).len()) == (needed, fragment_bytes);
+        let is_enough = fragments.len() == needed && fragment_bytes > 0 && fragments.iter().all(fits);
+        is_enough.then_some(Self { fragments, fragment_bytes, position: 0, recovery: None })
+    }
+
+    /// Fills `buffer` with the fragment at `index` from `start` on, whether or not that is among those that were read.
+    fn copy(&mut self, index: usize, start: usize, buffer: &mut [u8]) -> Option<()> {
+        let range = start..start + buffer.len();
+        let parts = self.fragments.iter().map(|(fragment, bytes)| (*fragment, &slice(bytes)[range.clone()]));
+        if let Some((_, part)) = parts.clone().find(|(fragment, _)| fragment.index() == index) {
+            buffer.copy_from_slice(part);
+            return Some(());
+        }
+        if self.recovery.as_ref().is_none_or(|(lost, _)| *lost != index) {
+            let present = Vec::from_iter(self.fragments.iter().map(|(fragment, _)| *fragment));
+            self.recovery = Some((index, Recovery::new(&present, index)?));
+        }
+        self.recovery.as_ref().map(|(_, recovery)| recovery.fill(buffer, parts))
+    }
+}
+
 impl Read for Joined {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let (index, start) = (self.position / self.fragment_bytes, self.position % self.fragment_bytes);
@@ -146,10 +165,7 @@ impl Read for Joined {
             return Ok(0);
         }
         let len = buffer.len().min(self.fragment_bytes - start);
-        match self.fragments.iter().find(|(fragment, _)| fragment.index() == index) {
-            Some((_, bytes)) => buffer[..len].copy_from_slice(&slice(bytes)[start..start + len]),
-            None => xor_of(&mut buffer[..len], self.fragments.iter().map(|(_, it)| &slice(it)[start..])),
-        }
+        self.copy(index, start, &mut buffer[..len]).ok_or(io::ErrorKind::InvalidData)?;
         self.position += len;
         Ok(len)
     }
@@ -193,11 +209,14 @@ fn checksum(header: &[u8]) -> [u8; 8] {
     std::array::from_fn(|index| digest.0[index])
 }
 
-/// The one fragment that is not among `others`, if they fit together.
-pub(super) fn rebuild(others: &[Bytes]) -> Option<Vec<u8>> {
-    let mut lost = vec![0; slice(others.first()?).len()];
-    xor_of(&mut lost, others.iter().map(slice));
-    others.iter().all(|other| slice(other).len() == lost.len()).then_some(lost)
+/// The `lost` fragments, from enough `others` of their family.
+pub(super) fn rebuild(others: Vec<(Fragment, Bytes)>, lost: &[Fragment]) -> Option<Vec<Vec<u8>>> {
+    let mut joined = Joined::new(others)?;
+    let rebuild = |lost: &Fragment| {
+        let mut bytes = (lost.needed() == joined.fragments.len()).then(|| vec![0; joined.fragment_bytes])?;
+        joined.copy(lost.index(), 0, &mut bytes).map(|()| bytes)
+    };
+    lost.iter().map(rebuild).collect()
 }
 
 /// The fragments of `layout`, as a writer would have cut them, from enough fragments of any other.
@@ -211,32 +230,15 @@ pub(super) fn recut(fragments: Vec<(Fragment, Bytes)>, layout: Layout) -> Option
         decoder.by_ref().take(len).read_to_end(&mut block).ok().filter(|read| *read as u64 == len)?;
         if is_packed { pack(&block, &mut string) } else { string.extend(&block) }
     }
-    let needed = layout.fragments().next()?.needed();
-    let fragment_bytes = string.len().div_ceil(needed);
-    string.resize(needed * fragment_bytes, 0);
-    let mut parity = vec![0; fragment_bytes];
-    xor_of(&mut parity, string.chunks(fragment_bytes));
-    Some(string.chunks(fragment_bytes).map(Vec::from).chain(layout.has_parity().then_some(parity)).collect())
+    let fragment_bytes = string.len().div_ceil(layout.data());
+    string.resize(layout.data() * fragment_bytes, 0);
+    let data = Vec::from_iter(string.chunks(fragment_bytes).map(|it| vec![it]));
+    let parity = parity::encode(&data, fragment_bytes, layout.parity());
+    Some(string.chunks(fragment_bytes).map(Vec::from).chain(parity).collect())
 }
 
 pub(super) fn slice(bytes: &Bytes) -> &[u8] {
     (**bytes).as_ref()
-}
-
-fn xor_of<'a>(out: &mut [u8], parts: impl Iterator<Item = &'a [u8]>) {
-    out.fill(0);
-    parts.for_each(|part| _ = xor(out, part));
-}
-
-/// As far as both go, which is what it returns.
-fn xor(into: &mut [u8], from: &[u8]) -> usize {
-    let len = into.len().min(from.len());
-    let ((words, rest), (from_words, from_rest)) = (into[..len].as_chunks_mut(), from[..len].as_chunks());
-    for (word, from) in words.iter_mut().zip(from_words) {
-        *word = (u128::from_ne_bytes(*word) ^ u128::from_ne_bytes(*from)).to_ne_bytes();
-    }
-    rest.iter_mut().zip(from_rest).for_each(|(byte, from)| *byte ^= from);
-    len
 }
 
 #[cfg(test)]
@@ -277,7 +279,7 @@ mod tests {
                 let encoded = Encoded::new(chunk(lens), layout);
                 Vec::from_iter(layout.fragments().map(|it| encoded.parts(it).concat()))
             };
-            for narrow in ["1+1", "2+1"].map(|it| it.parse::<Layout>().unwrap()) {
+            for narrow in ["1+0", "1+1", "2+1", "6+2", "8+4"].map(|it| it.parse::<Layout>().unwrap()) {
                 let wide = Layout::default().fragments().zip(cut(Layout::default())).skip(1);
                 let wide = wide.map(|(fragment, bytes)| (fragment, Box::new(bytes) as Bytes));
                 assert!(recut(wide.collect(), narrow) == Some(cut(narrow)));
@@ -286,16 +288,17 @@ mod tests {
     }
 
     #[test]
-    fn a_chunk_is_restored_without_any_one_fragment_and_that_one_is_rebuilt() {
+    fn a_chunk_is_restored_without_as_many_fragments_as_it_has_parity_and_those_are_rebuilt() {
         for (lens, layout) in [&[1][..], &[70_001, 1, 300], &[70_000, 1, 9001, 30_002]]
             .into_iter()
-            .flat_map(|it| ["1+1", "3+1", "12+1"].map(|l| (it, l)))
+            .flat_map(|it| ["1+1", "1+2", "3+1", "6+2", "8+4", "12+1", "12+4"].map(|l| (it, l)))
         {
             let (chunk, layout) = (chunk(lens), layout.parse::<Layout>().unwrap());
             let encoded = Encoded::new(chunk.clone(), layout);
             for lost in layout.fragments() {
                 let others = || {
-                    let others = layout.fragments().filter(|fragment| *fragment != lost);
+                    let twice = layout.fragments().chain(layout.fragments());
+                    let others = twice.skip(lost.index() + 1).take(layout.data());
                     others.map(|it| (it, Box::new(encoded.parts(it).concat()) as Bytes))
                 };
 
@@ -305,8 +308,8 @@ mod tests {
                 decoder.read_exact(&mut bytes).unwrap();
                 assert_eq!(blocks, chunk.infos());
                 assert!(bytes == Vec::from_iter((0..chunk.len()).map(|block| chunk.data(block))).concat());
-                let rebuilt = rebuild(&Vec::from_iter(others().map(|(_, bytes)| bytes)));
-                assert!(rebuilt == Some(encoded.parts(lost).concat()));
+                let rebuilt = rebuild(others().collect(), &[lost]);
+                assert!(rebuilt == Some(vec![encoded.parts(lost).concat()]));
                 assert!(Decoder::new(others().skip(1).collect()).is_none());
             }
         }

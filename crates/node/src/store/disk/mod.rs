@@ -21,6 +21,7 @@ mod listings;
 mod locator;
 mod manifests;
 mod marks;
+mod parity;
 mod placer;
 mod reader;
 mod renewals;

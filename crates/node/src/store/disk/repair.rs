@@ -319,7 +319,7 @@ impl Repair {
                 let bytes = self.read(self.me, put.stored.id).await;
                 bytes.map(|bytes| vec![(to, put.stored.id.fragment, slice(&bytes).into())])
             }
-            Step::Rebuild { lost, from, to } => self.rebuild(put, from).await.map(|it| vec![(to, lost, it)]),
+            Step::Rebuild { lost, from } => self.rebuild(put, from, lost).await,
             Step::Recut(from) | Step::Narrow(from) => self.recut(put, from, layout).await.map(|parts| {
                 let homes = ranked.into_iter().zip(layout.fragments());
                 homes.zip(parts).map(|((to, fragment), bytes)| (to, fragment, bytes)).collect()
@@ -402,10 +402,17 @@ impl Repair {
         self.holder.change(|inventory| surplus.iter().for_each(|it| _ = inventory.remove(it.put.stored.id)));
     }
 
-    async fn rebuild(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<u8>> {
-        let others = Vec::from_iter(self.read_all(put, from).await?.into_iter().map(|(_, bytes)| bytes));
-        let bytes = spawn_blocking(move || rebuild(&others)).await.ok()?;
-        bytes.filter(|bytes| bytes.len() == put.stored.bytes as usize)
+    async fn rebuild(
+        &self,
+        put: &Put,
+        from: Vec<(NodeId, Fragment)>,
+        lost: Vec<(NodeId, Fragment)>,
+    ) -> Option<Vec<(NodeId, Fragment, Vec<u8>)>> {
+        let (others, fragments) =
+            (self.read_all(put, from).await?, Vec::from_iter(lost.iter().map(|it| it.1)));
+        let made = spawn_blocking(move || rebuild(others, &fragments)).await.ok()??;
+        let fits = |bytes: &Vec<u8>| bytes.len() == put.stored.bytes as usize;
+        lost.into_iter().zip(made).map(|((to, it), bytes)| fits(&bytes).then_some((to, it, bytes))).collect()
     }
 
     async fn recut(&self, put: &Put, from: Vec<(NodeId, Fragment)>, layout: Layout) -> Option<Vec<Vec<u8>>> {

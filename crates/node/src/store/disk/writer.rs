@@ -319,7 +319,7 @@ impl Writer {
             self.has_left_out_parity.update(|has| has || self.layout.has_parity() && !has_parity);
         };
         note(layout.has_parity());
-        let is_exposed = self.layout.has_parity() && !layout.has_parity() && self.placer.backs_off();
+        let is_exposed = layout.parity() < self.layout.parity() && self.placer.backs_off();
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let chunks = batch.to_vec();
         let Ok(batch) =
@@ -355,7 +355,7 @@ impl Writer {
             false
         });
         let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
-        if refused > layout.has_parity().into() {
+        if refused > layout.parity() {
             return Outcome::Unreadable;
         }
         // Repair comes too late if the next host stops as soon as the absent one is back. A flush has no time for this.
