@@ -17,8 +17,7 @@ It gives up when the shard counts as down, which is after a silent second or at 
 
 Two silences are still misses, on purpose. One is a holder that does not answer: its keys must be put again, or they would be missed for as long as it is away. The other is a host that is asked for its sessions, for the same reason.
 
-**Tests.** `a_key_whose_shard_answers_late_is_found` and `a_key_whose_shard_is_silent_is_unknown_and_not_absent`. The judge of `tensorkeel check` used to blame any `shed` without a fetch limit. It now allows one by keys, during a fault or after a second.
-Some seeds of the simulated campaign `promises` still blame such a call. The cause has not been found. By reading, a shard may count as down for longer after a fault than the judge allows, and a search that finds memory overloaded may give up in just under a second.
+**Tests.** `a_key_whose_shard_answers_late_is_found` and `a_key_whose_shard_is_silent_is_unknown_and_not_absent`. The judge of `tensorkeel check` used to blame any `shed` without a fetch limit. It now allows one by keys, during a fault, after a second or [when its timeout has run out](bug-resolve-is-shed-after-a-restart.md).
 
 **Cost.** A resolve that ends at a key of a silent owner waits for the takeover, as its put always did. Nothing changes while owners answer in 250 ms.
 

@@ -675,10 +675,18 @@ fn only_a_caller_with_a_limit_is_shed() {
 }
 
 #[test]
-fn keys_are_unknown_only_during_a_fault_or_after_a_second() {
+fn keys_are_unknown_only_during_a_fault_or_after_a_second_or_their_timeout() {
     let shed = Answer::View { blocks: vec![], missed: 1, stale: false, shed: true };
-    let find = |story: Story| story.call(0, Op::Find { keys: vec![7] }, shed.clone());
+    let find_within = |story: Story, timeout| {
+        let mut story = story.call(0, Op::Find { keys: vec![7] }, shed.clone());
+        let call = story.record.calls.last_mut().unwrap();
+        call.deadline = Some(call.start + timeout);
+        story
+    };
+    let find = |story| find_within(story, 30_000_000);
 
+    find_within(Story::begun(), 5).breaks(&[]);
+    find_within(Story::begun(), 11).breaks(&[NoMiss]);
     find(Story::begun()).breaks(&[NoMiss]);
     find(Story::begun().fault(FaultKind::Pause, &[1])).breaks(&[]);
     find(Story { now: 2_000_000, ..Story::begun() }).overlapping(100_000).breaks(&[]);

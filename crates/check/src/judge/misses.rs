@@ -27,13 +27,19 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     }
 }
 
-/// Whether `call` is by keys, and a shard may have left it without an answer: for a fault, or for a whole second.
+/// Whether `call` is by keys, and may have had no answer from a shard: for a fault, a whole second or all of its own time.
 ///
 /// The check's callers wait for their answers, so they never make the overload in which a node sheds.
 fn may_be_unknown(record: &Record, call: &Call) -> bool {
     let overlaps = |fault: &Fault| fault.start <= call.end && call.start <= fault.end + RECOVERY;
     matches!(call.op, Op::Find { .. } | Op::StreamKeys { .. } | Op::Context { .. })
-        && (call.end - call.start >= 1_000_000 || record.faults.iter().any(overlaps))
+        && (call.end - call.start >= 1_000_000 || ran_out(call) || record.faults.iter().any(overlaps))
+}
+
+/// Whether the node may have seen the timeout of `call` end. A pause between its readings of two clocks shortens that
+/// by up to a half, and it leaves a sixteenth of the rest for the answer.
+fn ran_out(call: &Call) -> bool {
+    call.deadline.is_some_and(|deadline| 32 * (call.end - call.start) >= 15 * (deadline - call.start))
 }
 
 fn is_excused(record: &Record, expected: &Expectation) -> bool {
