@@ -55,9 +55,26 @@ So ownership does not tell a dead host from a stalled one, and the two sentences
 | A third of all members | Those that an autoscaler has removed would outnumber the silent |
 
 **Cost.** If a third of the hosts have lost power and are not forgotten, a stop of the rest takes about 10 s longer, and holders exit with 1. Nothing is lost by that.
-A host that refuses connections still counts as stopped. So if the only other node has crashed and will be restarted, two holders that leave meanwhile exit with 0: at that moment no node runs at all.
+A host that refused connections still counted as stopped: see the next section.
 
 **Test.** `holders_do_not_take_themselves_for_the_whole_cluster_once_a_stalled_host_has_lost_its_shards`.
 
 **What held,** before this fix, on real processes. Of five hosts, one to three at a time got SIGTERM and lost their disks, beside a stream of publishes, with etcd paused in a quarter of the rounds: in 103 stops, all exited with 0, none of 175 acknowledged versions was lost, and none was ever listed as lost.
 Without etcd, a copy was handed on twice in a row, in 2 of 2 runs. In clusters of two, three and five, 20 stops of rolling restarts and 9 whole stops all exited with 0.
+
+## A crash is not a stop
+
+Of three hosts, the one without a copy crashes, both holders get SIGTERM and exit with 0, and the crashed node is restarted into a cluster without the version.
+
+**Fix.** A process that refuses connections counts as stopped only if it has a mark or has said that it stops. Otherwise it has crashed, and counts with the silent towards the third of the hosts.
+The holders then try for 8 s, so a node that its supervisor restarts takes the copy. If none does, they exit with 1.
+
+| option | why not |
+|---|---|
+| Go by the marks alone | Without etcd there are none, and a node without weights or drives ended before anybody had asked it. So each node now tells up to 64 others when it begins to stop, without waiting for them |
+| Any crashed host forbids a whole stop | A large fleet always has one, so every holder would fail at every planned stop |
+| Count a crashed host even if it is the other holder | It comes back with the version. A pair with one crashed node could never stop well |
+
+**Tests.** Three stories in `weights`: the crashed node stays down, is restarted, or had in fact stopped without etcd.
+
+**Left.** If over two thirds of the hosts get SIGTERM and no other node runs, that is still taken for a stop of the whole cluster, whose disks are expected back.

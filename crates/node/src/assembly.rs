@@ -224,7 +224,7 @@ async fn serve(
 
 async fn stop_when_told(
     mut terminate: Signal,
-    shutdown: &Shutdown,
+    shutdown: &Rc<Shutdown>,
     saves: &Rc<Saves>,
     stop: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {

@@ -68,6 +68,15 @@ impl LastCopies {
         Vec::from_iter(BTreeSet::from_iter(uploads.into_iter().map(name)))
     }
 
+    /// Whether each placement group that is at stake has a copy for which one of these very `processes` has vouched.
+    pub(crate) fn are_held_by(&self, processes: &[NodeId]) -> bool {
+        let shipments = self.shipments.borrow();
+        self.at_stake.borrow().iter().all(|id| {
+            let mut records = shipments.get(&id.upload).into_iter().flat_map(|it| &it.placement_groups);
+            records.any(|it| it.id == *id && it.holders.iter().any(|holder| processes.contains(holder)))
+        })
+    }
+
     /// Finds out what no other host keeps. Returns whether there is any.
     pub(crate) async fn survey(&self) -> bool {
         let held = self.saves.disk().placement_groups();

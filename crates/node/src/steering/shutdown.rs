@@ -15,6 +15,7 @@ use rand::seq::SliceRandom;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::{Member, NodeId};
 use tensorkeel_transport::{Channel, Down, Links};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::drain::STOP_TIMEOUT;
@@ -36,11 +37,13 @@ pub(crate) struct Shutdown {
     me: NodeId,
     directory: Rc<Directory>,
     catalog: Catalog,
-    /// Do you stay?
-    calls: Rc<Calls<(), bool>>,
+    /// This process stops. Do you stay?
+    calls: Rc<Calls<NodeId, bool>>,
     has_begun: Cell<bool>,
-    /// The processes that have since said that they stop too, or have refused a connection.
-    gone: RefCell<BTreeSet<NodeId>>,
+    /// The processes that have said that they stop, at most one of each node.
+    stopping: RefCell<BTreeSet<NodeId>>,
+    /// Those that have refused a connection since this one began to stop.
+    ended: RefCell<BTreeSet<NodeId>>,
     /// Those that owned a shard at that time.
     first_owners: RefCell<BTreeSet<NodeId>>,
     /// Those whose records said nothing of leaving at that time.
@@ -50,23 +53,41 @@ pub(crate) struct Shutdown {
 impl Shutdown {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, catalog: Catalog) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links.clone(), Channel::Shutdown));
-        let (has_begun, gone, first_owners, first_unmarked) = Default::default();
-        let this =
-            Rc::new(Self { me, directory, catalog, calls, has_begun, gone, first_owners, first_unmarked });
+        let (has_begun, stopping, ended, first_owners, first_unmarked) = Default::default();
+        let this = Rc::new(Self {
+            me,
+            directory,
+            catalog,
+            calls,
+            has_begun,
+            stopping,
+            ended,
+            first_owners,
+            first_unmarked,
+        });
         let told = this.clone();
         links.on_down(move |node, down| {
-            told.gone.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
+            told.ended.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
         });
         let asked = this.clone();
-        this.calls.serve(move |(), _| std::future::ready(Ok(!asked.has_begun.get())));
+        this.calls.serve(move |asker, _| {
+            asked.note_stop_of(asker);
+            std::future::ready(Ok(!asked.has_begun.get()))
+        });
         this
     }
 
     /// From now on this node tells whoever asks that it does not stay.
-    pub(crate) fn begin(&self) {
+    pub(crate) fn begin(self: &Rc<Self>) {
         self.has_begun.set(true);
         self.first_owners.replace(self.owners());
         self.first_unmarked.replace(BTreeSet::from_iter(self.unmarked()));
+        // Without etcd it gets no mark, and its end would look like a crash. A larger cluster goes by numbers.
+        let others = self.unmarked().into_iter().chain(self.stopping.borrow().clone());
+        for node in others.filter(|&node| node != self.me).take(2 * MAX_ASKED) {
+            let this = self.clone();
+            spawn_local(async move { this.stays(node).await });
+        }
     }
 
     /// Runs `drain` if, and for as long as, another node stays.
@@ -107,7 +128,7 @@ impl Shutdown {
 
     /// Returns whether other hosts keep everything.
     async fn secure(&self, last_copies: &LastCopies) -> bool {
-        let may_go_on = async || self.somebody_stays().await || self.may_be_cut_off();
+        let may_go_on = async || self.somebody_stays().await || self.others_may_return(last_copies);
         let verdict = self.await_other_signals().then(|()| may_go_on()).shared();
         let hand_over = async {
             if !last_copies.survey().await {
@@ -135,20 +156,22 @@ impl Shutdown {
         }
     }
 
-    /// Whether the cluster may be going on where this node cannot hear it: a third or more of the shards' owners are
-    /// silent, or a third of the hosts. A silent host soon loses its shards, so the owners alone do not tell.
+    /// Whether the cluster may go on although nobody says so: a third or more of the shards' owners are silent, or a
+    /// third of the hosts are silent or have crashed. Such a host soon loses its shards, so the owners alone do not tell.
     ///
     /// Hosts that have left with a mark count on neither side, since they may be any number.
-    fn may_be_cut_off(&self) -> bool {
-        let (owners, gone) = (&self.owners() | &self.first_owners.borrow(), self.gone.borrow());
-        let mut silent = self.unmarked();
-        silent.retain(|node| *node != self.me && !gone.contains(node));
+    fn others_may_return(&self, last_copies: &LastCopies) -> bool {
+        let (owners, ended) = (&self.owners() | &self.first_owners.borrow(), self.ended.borrow());
+        let (gone, untold) = (&*ended | &self.stopping.borrow(), self.not_told_to_stop());
+        let (crashed, silent): (Vec<_>, Vec<_>) = untold.iter().partition(|node| ended.contains(node));
         let mut hosts = &owners | &self.first_unmarked.borrow();
-        hosts.extend(&silent);
-        [owners, hosts].iter().any(|group| {
-            let silent = silent.iter().filter(|node| group.contains(node)).count();
+        hosts.extend(&untold);
+        // Those that come back with the weights need nothing from this node.
+        let awaited = if last_copies.are_held_by(&crashed) { &silent } else { &untold };
+        [(owners, &silent), (hosts, awaited)].iter().any(|(group, absent)| {
+            let absent = absent.iter().filter(|node| group.contains(node)).count();
             // One round of questions cannot reach all of a large cluster.
-            silent > 0 && 3 * silent >= group.len() && group.intersection(&gone).count() < MAX_ASKED
+            absent > 0 && 3 * absent >= group.len() && group.intersection(&gone).count() < MAX_ASKED
         })
     }
 
@@ -176,19 +199,35 @@ impl Shutdown {
     }
 
     async fn somebody_stays(&self) -> bool {
-        let (mut others, deadline) = (self.unmarked(), Instant::now() + ANSWER_TIMEOUT);
-        others.retain(|node| *node != self.me && !self.gone.borrow().contains(node));
+        let mut others = self.not_told_to_stop();
+        others.retain(|node| !self.ended.borrow().contains(node));
         others.shuffle(&mut rand::rng());
         // Those that own no shard may be dead, and may be many.
         let owners = self.owners();
         others.sort_by_key(|node| !owners.contains(node));
-        let asked = others.iter().take(MAX_ASKED);
-        let stays = async |&node| {
-            let answer = self.calls.call(node, (), deadline).await;
-            self.gone.borrow_mut().extend(matches!(answer, Some(Ok(false))).then_some(node));
-            matches!(answer, Some(Ok(true)))
-        };
-        asked.map(stays).collect::<FuturesUnordered<_>>().any(std::future::ready).await
+        let answers = others.iter().take(MAX_ASKED).map(|&node| self.stays(node));
+        answers.collect::<FuturesUnordered<_>>().any(std::future::ready).await
+    }
+
+    async fn stays(&self, node: NodeId) -> bool {
+        let answer = self.calls.call(node, self.me, Instant::now() + ANSWER_TIMEOUT).await;
+        if matches!(answer, Some(Ok(false))) {
+            self.note_stop_of(node);
+        }
+        matches!(answer, Some(Ok(true)))
+    }
+
+    fn note_stop_of(&self, node: NodeId) {
+        let mut stopping = self.stopping.borrow_mut();
+        stopping.retain(|earlier| earlier.key != node.key);
+        stopping.insert(node);
+    }
+
+    /// The other members of which neither a record nor their own word says that they leave.
+    fn not_told_to_stop(&self) -> Vec<NodeId> {
+        let mut others = self.unmarked();
+        others.retain(|node| *node != self.me && !self.stopping.borrow().contains(node));
+        others
     }
 
     fn owners(&self) -> BTreeSet<NodeId> {
