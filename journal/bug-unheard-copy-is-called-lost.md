@@ -1,8 +1,6 @@
-# A version is called lost although a host that is only silent has it
+# A version was called lost although a host that was only silent had it
 
-This is open. `known_issues/unheard-copy-is-called-lost.py` shows it.
-
-**How it shows.** Listings say `lost`, and loads give `Miss` where `Unavailable` is promised. No file is harmed, and the version loads once the host is heard.
+**How it showed.** Listings said `lost`, and loads gave `Miss` where `Unavailable` is promised. No file is harmed, and the version loads once the host is heard.
 But the manual tells an operator to delete a lost version, and that would make the loss real.
 
 | case | seen |
@@ -13,10 +11,23 @@ But the manual tells an operator to delete a lost version, and that would make t
 
 **Found by.** An independent test of [the fix that names lost versions](bug-lost-version-raises-no-alert.md).
 
-**Cause.** `saves::losses` asks only the listed holders, and takes one that is no member for forgotten. A restore empties the members, and a timer bridges only the first `repair_after` of the asking node. A handover without etcd leaves a copy that no record lists.
+**Cause.** `saves::losses` asked only the listed holders, and took one that is no member for forgotten. A restore empties the members, and a timer bridged only the first `repair_after` of the asking node. A handover without etcd leaves a copy that no record lists.
 
-| option | trouble |
+**Fix.** A version is lost only if every node that nobody has forgotten denies it.
+
+- Once the listed holders are all forgotten or have denied it, the other members are asked. One that is silent leaves the version out of reach.
+- A restore writes a key under `absent/` for each member of the backup, and of the store that it replaces. Joining or `forget` removes it, and backups carry it on. While one is left, nothing is lost. The timer is gone.
+
+| option | why not |
 |---|---|
 | A holder of an earlier generation is silent until it joins | It is no member, so it cannot be forgotten: a version that is really lost would never be called so |
-| A restore keeps the holders' names as members that are away, until they join or are forgotten | This looks right for the first case. It changes what a restore writes, and was not tried |
-| Ask every member before a version is called lost, and doubt if one is silent | It covers the other cases, but one dead host that is not forgotten would hide every loss |
+| A restore keeps them as members that are away | Members count towards `initial_hosts`, are chosen as holders and are dialled. Each of those would need an exception |
+| Await only the listed holders | Repair may have moved the copies to any member since the backup |
+| Pass over silent members that are not listed | That is the second case. The fear was that one dead host would hide every loss. It only changes which alert fires, and a wrong `Unavailable` costs a retry, where a wrong `lost` invites a deletion |
+
+**Tests.** Two stories in `weights`: a taker that is paused, and two restores in a row without the holders.
+
+**Cost.** Each listing asks every member about each placement group that is really lost, until its version is deleted. Sound versions cost nothing more.
+A fleet that never forgets departed hosts sees `WeightsOutOfReach` in place of `WeightsLost`.
+
+**What no record can tell.** If etcd is lost, a host that joined after the last backup is unknown until it starts.

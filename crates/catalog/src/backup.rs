@@ -32,7 +32,7 @@ const MAX_BATCH_BYTES: usize = 512 << 10;
 /// The catalog at one moment.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Backup {
-    /// The cluster, and its members at the time. They are kept only to see that none still runs.
+    /// The cluster, and its members at the time. None may still run, and any may have saved files.
     pub census: Census,
     rules: Option<Bytes>,
     models: BTreeMap<ModelName, Model>,
@@ -51,6 +51,8 @@ pub struct Census {
     pub max_owners: Option<u32>,
     /// Its members, running or not.
     pub members: Vec<Member>,
+    /// The members from before a restore that have neither joined nor been forgotten. Their disks may have weights.
+    pub absent: Vec<Member>,
 }
 
 impl Backup {
@@ -125,7 +127,7 @@ impl Record for Backup {
             head
         }
         let Self {
-            census: Census { cluster, initial_hosts, max_owners, members },
+            census: Census { cluster, initial_hosts, max_owners, members, absent },
             rules,
             models,
             uploads,
@@ -142,12 +144,13 @@ impl Record for Backup {
             placement_groups: placement_groups.iter().map(|it| head_of(it, &mut tails)).collect(),
         };
         while tails.pop_if(|tail| tail.is_empty()).is_some() {}
-        (head, stored::BackupTail { tails, max_owners: *max_owners })
+        let absent = absent.iter().map(Member::write).collect();
+        (head, stored::BackupTail { tails, max_owners: *max_owners, absent })
     }
 
     fn load(
         head: Self::Head,
-        stored::BackupTail { tails, max_owners }: Self::Tail,
+        stored::BackupTail { tails, max_owners, absent }: Self::Tail,
     ) -> Result<Self, Unreadable> {
         fn next<R: Record>(
             head: R::Head,
@@ -169,6 +172,7 @@ impl Record for Backup {
                 initial_hosts: head.initial_hosts,
                 max_owners,
                 members,
+                absent: absent.iter().map(|it| Member::read(it)).collect::<Result<_, _>>()?,
             },
             rules: head.rules.map(Bytes::from),
             models: models.collect::<Result<_, _>>()?,
@@ -185,7 +189,11 @@ impl Record for Backup {
 impl Catalog {
     /// The cluster that the store holds, if it holds one. This does not join it.
     pub async fn census(&self) -> Result<Option<Census>> {
-        let reads = vec![Op::get(self.keys.cluster()), Op::get_prefix(self.keys.members())];
+        let reads = vec![
+            Op::get(self.keys.cluster()),
+            Op::get_prefix(self.keys.members()),
+            Op::get_prefix(self.keys.all_absent()),
+        ];
         self.census_in(&self.transact(reads).await?.records)
     }
 
@@ -240,6 +248,15 @@ impl Catalog {
         let [marker, founding] =
             [RESTORING, FORMAT].map(|format| encode(&Founding { format, id, initial_hosts, max_owners }));
 
+        // Copies may have moved to any member since the backup, even to one that it does not know.
+        let replaced = self.census().await?.filter(|census| id.succeeds(census.cluster));
+        let former =
+            [&backup.census].into_iter().chain(&replaced).flat_map(|it| it.absent.iter().chain(&it.members));
+        let has_weights = backup.versions() > 0;
+        let absent = BTreeMap::from_iter(
+            former.filter(|_| has_weights).map(|it| (self.keys.absent(it.id.key), encode(it))),
+        );
+
         let unchanged = Compare::modified_at(key.clone(), before.map_or(0, |record| record.mod_revision));
         let clear = self.keys.contents().map(Op::delete_prefix);
         // If it has never served, a node that came too early has founded that cluster, and must be let into this one.
@@ -252,7 +269,7 @@ impl Catalog {
             [],
         ))
         .await?;
-        let mut records = self.records_of(backup).peekable();
+        let mut records = self.records_of(backup).chain(absent).peekable();
         while records.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while let Some((key, value)) = records.next_if(|(_, value)| {
@@ -284,7 +301,8 @@ impl Catalog {
         }
         let Founding { id: cluster, initial_hosts, max_owners, .. } = Founding::find(record)?;
         let members = under(records, self.keys.members()).map(decode).collect::<Result<_>>()?;
-        Ok(Some(Census { cluster, initial_hosts, max_owners, members }))
+        let absent = under(records, self.keys.all_absent()).map(decode).collect::<Result<_>>()?;
+        Ok(Some(Census { cluster, initial_hosts, max_owners, members, absent }))
     }
 
     fn records_of(&self, backup: &Backup) -> impl Iterator<Item = (Bytes, Bytes)> {
@@ -314,8 +332,13 @@ mod tests {
 
     #[test]
     fn a_file_that_is_cut_short_or_has_any_byte_changed_is_refused() {
-        let census =
-            Census { cluster: ClusterId::first(7), initial_hosts: 3, max_owners: None, members: Vec::new() };
+        let census = Census {
+            cluster: ClusterId::first(7),
+            initial_hosts: 3,
+            max_owners: None,
+            members: Vec::new(),
+            absent: Vec::new(),
+        };
         let (models, uploads, placement_groups) = Default::default();
         let backup = Backup { census, rules: Some("rules".into()), models, uploads, placement_groups };
         let file = backup.encode();
@@ -330,8 +353,13 @@ mod tests {
 
     #[test]
     fn a_file_with_a_later_field_in_any_record_is_refused_as_later_and_not_as_damaged() {
-        let census =
-            Census { cluster: ClusterId::first(7), initial_hosts: 3, max_owners: None, members: Vec::new() };
+        let census = Census {
+            cluster: ClusterId::first(7),
+            initial_hosts: 3,
+            max_owners: None,
+            members: Vec::new(),
+            absent: Vec::new(),
+        };
         let models = [("model".parse().unwrap(), Model::default())].into();
         let backup =
             Backup { census, rules: None, models, uploads: Vec::new(), placement_groups: Vec::new() };
@@ -340,7 +368,10 @@ mod tests {
 
         for body in [
             [backup.write(), field.clone()].concat(),
-            stored::write(&backup.store().0, &stored::BackupTail { max_owners: None, tails: vec![field] }),
+            stored::write(
+                &backup.store().0,
+                &stored::BackupTail { tails: vec![field], ..Default::default() },
+            ),
             Backup { rules, ..backup }.write(),
         ] {
             let file = [MAGIC, &FORMAT.to_le_bytes(), &Digest::of(&body).0, &body].concat();

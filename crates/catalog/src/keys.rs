@@ -11,6 +11,7 @@
 //! | `history/latest` | the writer that last wrote anything | no |
 //! | `history/<writer>` | a writer's signature, which is this record's revision | no |
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
+//! | `absent/<node key>` | a member from before a restore, until it joins or is forgotten | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
@@ -56,8 +57,8 @@ impl Keys {
     }
 
     /// The prefixes of everything but the founding record.
-    pub(crate) fn contents(&self) -> [Bytes; 6] {
-        ["map", "intent", "weights", "refusal", "receipt", "history"]
+    pub(crate) fn contents(&self) -> [Bytes; 7] {
+        ["map", "intent", "absent", "weights", "refusal", "receipt", "history"]
             .map(|part| self.key(format_args!("{part}/")))
     }
 
@@ -85,6 +86,14 @@ impl Keys {
 
     pub(crate) fn member(&self, node: NodeKey) -> Bytes {
         self.key(format_args!("map/m/{:016x}", node.0))
+    }
+
+    pub(crate) fn all_absent(&self) -> Bytes {
+        self.key(format_args!("absent/"))
+    }
+
+    pub(crate) fn absent(&self, node: NodeKey) -> Bytes {
+        self.key(format_args!("absent/{:016x}", node.0))
     }
 
     pub(crate) fn shards(&self) -> Bytes {

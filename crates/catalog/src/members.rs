@@ -132,6 +132,14 @@ impl Catalog {
         Ok(self.change_member(&dead.name, change).await?.is_none())
     }
 
+    /// Gives up on a node that is [absent](crate::Census::absent). Returns whether it was.
+    pub async fn forget_absent(&self, name: &Name) -> Result<bool> {
+        let key = self.keys.absent(NodeKey::of(name));
+        let Some(record) = self.get(key.clone()).await? else { return Ok(false) };
+        let unchanged = Compare::modified_at(key.clone(), record.mod_revision);
+        self.transact(vec![Txn::when([unchanged], [Op::delete(key)], []).into()]).await.map(|_| true)
+    }
+
     /// Marks a member as being emptied, or no longer. Returns whether there is one.
     pub async fn set_draining(&self, name: &Name, draining: bool) -> Result<bool> {
         let change = |member: Option<&Member>, _| {
@@ -216,7 +224,9 @@ impl Catalog {
             let record = reply.records.last();
             let after = change(member_in(record, name)?.as_ref(), reply.revision.unsigned_abs());
             let writes = match &after {
-                Some(member) => vec![Op::put(key.clone(), encode(member))],
+                Some(member) => {
+                    vec![Op::put(key.clone(), encode(member)), Op::delete(self.keys.absent(member.id.key))]
+                }
                 None => vec![Op::delete(key.clone()), Op::delete(self.keys.intent(NodeKey::of(name)))],
             };
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));

@@ -81,7 +81,8 @@ impl Catalog {
             Some(id) => (keys.upload(id), keys.placement_groups(id)),
             None => (keys.uploads(), keys.all_placement_groups()),
         };
-        let reads = [uploads.clone(), placement_groups.clone(), keys.members()].map(Op::get_prefix);
+        let reads = [uploads.clone(), placement_groups.clone(), keys.members(), keys.all_absent()]
+            .map(Op::get_prefix);
         let records =
             self.transact(reads.into_iter().chain([Op::get(keys.cluster())]).collect()).await?.records;
         let mut shipments = BTreeMap::new();

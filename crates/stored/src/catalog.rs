@@ -177,6 +177,9 @@ pub struct BackupTail {
     /// As in the [`FoundingTail`].
     #[prost(uint32, optional, tag = "2")]
     pub max_owners: Option<u32>,
+    /// The whole records of the members that have not been back since a restore.
+    #[prost(bytes, repeated, tag = "3")]
+    pub absent: Vec<Vec<u8>>,
 }
 
 /// The bytes of a record.

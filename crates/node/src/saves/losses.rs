@@ -2,6 +2,7 @@
 //!
 //! It is derived from the records and from what their holders say, and is never recorded: a holder that was forgotten
 //! may come back with its disk, and the same contents may be published again. Silence never makes a version lost.
+//! Any node may have a copy that no record lists, after a restore or a handover without etcd. So all must deny it.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,10 +11,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tensorkeel_catalog::{Census, Shipment};
 use tensorkeel_core::weights::{Blob, PlacementGroup, Upload, UploadId};
-use tensorkeel_core::{Incarnation, NodeId, NodeKey, Result};
-use tokio::time::{Instant, timeout};
+use tensorkeel_core::{NodeId, NodeKey, Result};
+use tokio::time::timeout;
 
 use super::models::failed;
+use super::order::Keep;
 use super::{CONCURRENT_PINGS, Saves};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,12 +33,12 @@ pub(crate) struct Losses {
 struct Inquiry<'a> {
     saves: &'a Saves,
     members: BTreeMap<NodeKey, NodeId>,
-    /// Holders from before this that are no members may yet join the restored cluster.
-    late_below: Incarnation,
+    /// Nodes from before a restore have neither joined nor been forgotten.
+    are_some_absent: bool,
     silent: RefCell<BTreeSet<NodeId>>,
 }
 
-/// What the holders of a placement group lack.
+/// What no member has shown of a placement group.
 #[derive(Default)]
 struct Shortfall {
     blobs: BTreeSet<Blob>,
@@ -45,7 +47,7 @@ struct Shortfall {
 }
 
 impl Saves {
-    /// The lost versions, or `only` that one if it is lost. It asks only holders that have restarted since their receipts.
+    /// The lost versions, or `only` that one if it is lost. It asks nobody while a holder is the process that vouched.
     pub(crate) async fn lost(&self, only: Option<UploadId>) -> Result<Vec<(Upload, BTreeSet<Blob>)>> {
         Ok(self.find_losses(only, false).await?.lost)
     }
@@ -80,9 +82,7 @@ impl Saves {
 impl<'a> Inquiry<'a> {
     fn new(saves: &'a Saves, census: &Census) -> Self {
         let members = census.members.iter().map(|member| (member.id.key, member.id)).collect();
-        let is_early = Instant::now() < saves.awaits_holders_until;
-        let late_below = if is_early { Incarnation::next(None, census.cluster, 0) } else { Incarnation(0) };
-        Self { saves, members, late_below, silent: RefCell::default() }
+        Self { saves, members, are_some_absent: !census.absent.is_empty(), silent: RefCell::default() }
     }
 
     /// The blobs that are lost, and whether others are out of reach.
@@ -108,27 +108,33 @@ impl<'a> Inquiry<'a> {
             return Shortfall::default();
         }
         let order = self.saves.order(upload, placement_group, []);
-        let mut shortfall = Shortfall { blobs: order.blobs.iter().copied().collect(), is_in_doubt: false };
-        // After a restore this node may have a copy that no record lists.
-        for holder in placement_group.holders.iter().chain([&self.saves.replica_writer.me]) {
-            let Some(&node) = self.members.get(&holder.key) else {
-                shortfall.is_in_doubt |= holder.incarnation < self.late_below;
-                continue;
-            };
-            let is_silent = self.silent.borrow().contains(&node);
-            let answer = match is_silent {
-                true => None,
-                false => timeout(ANSWER_TIMEOUT, self.saves.holding_of(node, &order)).await.ok().flatten(),
-            };
-            let Some(holding) = answer else {
-                self.silent.borrow_mut().insert(node);
-                shortfall.is_in_doubt = true;
-                continue;
-            };
-            for (blob, _) in order.blobs.iter().zip(holding.has).filter(|(_, has)| *has) {
-                shortfall.blobs.remove(blob);
+        let (mut blobs, mut is_in_doubt) = (BTreeSet::from_iter(order.blobs.clone()), self.are_some_absent);
+        let is_listed = |node: &NodeId| placement_group.holders.iter().any(|holder| holder.key == node.key);
+        let (holders, others): (Vec<_>, Vec<_>) = self.members.values().copied().partition(is_listed);
+        for nodes in [holders, others] {
+            let mut answers =
+                stream::iter(nodes).map(|node| self.ask(node, &order)).buffer_unordered(CONCURRENT_PINGS);
+            while let Some(answer) = answers.next().await {
+                is_in_doubt |= answer.is_none();
+                for (blob, _) in order.blobs.iter().zip(answer.unwrap_or_default()).filter(|(_, has)| *has) {
+                    blobs.remove(blob);
+                }
+            }
+            // All members are asked only as the last step before a version is called lost.
+            if is_in_doubt || blobs.is_empty() {
+                break;
             }
         }
-        shortfall
+        Shortfall { blobs, is_in_doubt }
+    }
+
+    /// Which of the blobs of `order` are on the disk of `node`. A silent node is waited for only once.
+    async fn ask(&self, node: NodeId, order: &Keep) -> Option<Vec<bool>> {
+        if self.silent.borrow().contains(&node) {
+            return None;
+        }
+        let holding = timeout(ANSWER_TIMEOUT, self.saves.holding_of(node, order)).await.ok().flatten();
+        self.silent.borrow_mut().extend(holding.is_none().then_some(node));
+        Some(holding?.has)
     }
 }

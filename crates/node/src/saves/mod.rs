@@ -66,8 +66,6 @@ pub(crate) struct Saves {
     /// The placement groups that are in the tally, and how many calls to etcd had failed before it was read for that.
     tallied: RefCell<(BTreeSet<PlacementGroupId>, u64)>,
     is_handing_over: Cell<bool>,
-    /// Until then, the holders that a restored catalog lists may still be starting.
-    awaits_holders_until: Instant,
 }
 
 impl Saves {
@@ -100,7 +98,6 @@ impl Saves {
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs, unrecorded: None }),
             tallied: RefCell::new(tallied),
             is_handing_over: Cell::new(false),
-            awaits_holders_until: Instant::now() + config.upkeep.repair_after,
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));

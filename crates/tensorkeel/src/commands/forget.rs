@@ -29,7 +29,12 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let catalog = args.catalog.connect()?;
+    let was_absent = catalog.forget_absent(&args.node).await?;
     let member = catalog.member(&args.node).await?;
+    if was_absent && member.is_none() {
+        output.print(&Report { forgotten: args.node });
+        return Ok(());
+    }
     let member =
         member.with_context(|| format!("no member is called {}; see `tensorkeel status`", args.node))?;
     if !args.force && is_listening(&member.address).await {

@@ -124,6 +124,7 @@ pub(super) async fn metadata(config: &Config) -> Vec<Finding> {
             );
             findings.push(lineage);
             findings.extend(join_all(census.as_ref().map(members)).await);
+            findings.extend(census.as_ref().filter(|it| !it.absent.is_empty()).map(absent));
         }
     }
     findings
@@ -167,6 +168,15 @@ fn lineage(config: &Config, mark: Option<&Watermark>, census: Option<&Census>) -
         !belongs,
         "this node's disk belongs to another: check --etcd-prefix, or use `tensorkeel metadata restore`",
     )
+}
+
+fn absent(census: &Census) -> Finding {
+    let named = Vec::from_iter(census.absent.iter().take(MAX_NAMED_MEMBERS).map(|it| it.name.as_str()));
+    Finding::new(
+        "restore",
+        format!("{} not back since, perhaps with weights", counted(census.absent.len(), "node")),
+    )
+    .warn_if(true, format!("start or forget {}", named.join(", ")))
 }
 
 async fn members(census: &Census) -> Finding {
