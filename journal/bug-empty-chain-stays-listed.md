@@ -17,4 +17,4 @@ That is at least fifteen times the present rate. This follows from the code, and
 
 **Test.** `a_chain_leaves_the_directory_seconds_after_the_drives_have_evicted_it`.
 
-**Cost.** Four bytes from each holder for each record that it evicts from, in one message a second to each owner concerned. If that is lost, the chain stays until its age has doubled, or reached ten minutes.
+**Cost.** Four bytes from each holder for each record that it evicts from, in one message a second to each owner concerned. If the owner fails just after it, the chain stays until its age has doubled, or reached ten minutes.

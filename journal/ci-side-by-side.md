@@ -36,4 +36,4 @@ So the guests now run before the other suites, beside the builds alone. That cos
 Two more failures were seen under load:
 
 - A test of packing read the source's counter of bytes before the writing thread had run again. It now waits for the count, and has the same bounds.
-- `check` once found a few empty records still listed after a minute. That is [open](bug-emptied-record-waits-for-a-lost-hint.md).
+- `check` once found a few empty records still listed after a minute. That was [a lost hint](bug-emptied-record-waits-for-a-lost-hint.md).

@@ -22,7 +22,7 @@ use crate::store::Cached;
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Why the owner of a session's shard should look at its record.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Hint {
     /// Nothing is left of it here.
     Emptied,
@@ -146,6 +146,9 @@ impl Sessions {
         };
         drop(timeout(SETTLEMENT_TIMEOUT, released).await);
         if self.holdings.with_copy(session, |copy| handoff.covers(copy, can_give)) == Some(true) {
+            if self.holdings.with_copy(session, SessionCopy::owes_hint) == Some(true) {
+                self.hints.push(session.clone(), Hint::Emptied);
+            }
             self.holdings.discard(session);
         }
     }

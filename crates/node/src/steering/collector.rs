@@ -3,24 +3,24 @@
 //! It also carries this node's hints to other owners, and their questions to its copies.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkRef, NodeId, Result, SessionId, ShardId, Slot};
+use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, ShardId, Slot};
 use tensorkeel_protocol::idle::{self, Answer, Look, MIN_SLACK, Question, Step};
 use tensorkeel_protocol::state::Command;
 use tensorkeel_transport::{Channel, Links};
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::batches::Batches;
 use crate::clock::Clock;
-use crate::directory::{Directory, walk};
+use crate::directory::{Directory, News, walk};
 use crate::peer_calls::Calls;
 use crate::sessions::{Hint, Sessions};
 use crate::store::Store;
@@ -45,18 +45,38 @@ pub(crate) struct Collector {
     store: Rc<Store>,
     sessions: Rc<Sessions>,
     calls: Rc<Calls<Message, Vec<Answer>>>,
-    shards: RefCell<BTreeMap<ShardId, idle::Collector>>,
+    shards: RefCell<BTreeMap<ShardId, OfShard>>,
+    /// The hints that no owner has taken yet.
+    unheard: RefCell<BTreeSet<Suspicion>>,
     has_work: Notify,
     holders: Rc<Batches<NodeId, Question, Answer>>,
     /// Whether the drives can restore a chunk. Most looks end with that, and one search serves many of them.
     on_drives: Rc<Batches<(), ChunkRef, bool>>,
 }
 
+/// A pass or a look keeps to the one that began it, although the shard may leave this node and come back meanwhile.
+type OfShard = Rc<RefCell<idle::Collector>>;
+
 #[derive(Serialize, Deserialize)]
 enum Message {
     Questions(Vec<Question>),
-    /// With the slots of the records of which the sender's drives have evicted something.
-    Hints(Vec<(SessionId, Hint)>, Vec<Slot>),
+    Hints(Vec<Suspicion>),
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Suspicion {
+    OfCopy(SessionId, Hint),
+    /// The sender's drives have evicted something of a record in this slot.
+    OfDrives(Slot),
+}
+
+impl Suspicion {
+    fn slot(&self) -> Slot {
+        match self {
+            Self::OfCopy(id, _) => id.slot(),
+            Self::OfDrives(slot) => *slot,
+        }
+    }
 }
 
 impl Collector {
@@ -87,7 +107,7 @@ impl Collector {
                 chunks.iter().map(|chunk| !lacking.contains(&chunk.id)).collect()
             }
         });
-        let (shards, has_work) = Default::default();
+        let (shards, unheard, has_work) = Default::default();
         let this = Rc::new(Self {
             forget_lost_after,
             clock,
@@ -97,12 +117,22 @@ impl Collector {
             sessions,
             calls,
             shards,
+            unheard,
             has_work,
             holders,
             on_drives,
         });
         let collector = this.clone();
         this.calls.serve(move |message, _| collector.clone().receive(message));
+        let collector = this.clone();
+        // Hints go to the other owner, however briefly it has the shard. So this one starts afresh if it gets that back.
+        this.directory.listen(move |news| {
+            if let News::Recheck(config) = news
+                && config.owner != collector.links.id()
+            {
+                collector.shards.borrow_mut().remove(&config.shard);
+            }
+        });
         spawn_local(this.clone().make_passes());
         spawn_local(this.clone().begin_looks());
         spawn_local(this.send_hints());
@@ -118,50 +148,60 @@ impl Collector {
                     yield_now().await;
                 }
             }
-            Message::Hints(hints, evicted) => {
-                for (id, hint) in hints {
-                    self.with_shard(id.slot(), |shard| match hint {
-                        Hint::Emptied => shard.suspect(now, &id),
-                        Hint::Evicted => shard.suspect_evicted(now, &id),
-                        Hint::Lifetime => shard.note_lifetime(now, &id),
-                    });
-                }
-                evicted.into_iter().for_each(|slot| _ = self.with_shard(slot, |it| it.note_eviction(slot)));
+            Message::Hints(hints) => {
                 self.has_work.notify_one();
+                for hint in hints {
+                    let refusal = || Error::Unavailable("this node does not own that shard".into());
+                    let collector = self.of_shard(hint.slot()).ok_or_else(refusal)?;
+                    let mut shard = collector.borrow_mut();
+                    match hint {
+                        Suspicion::OfCopy(id, Hint::Emptied) => shard.suspect(now, &id),
+                        Suspicion::OfCopy(id, Hint::Evicted) => shard.suspect_evicted(now, &id),
+                        Suspicion::OfCopy(id, Hint::Lifetime) => shard.note_lifetime(now, &id),
+                        Suspicion::OfDrives(slot) => shard.note_eviction(slot),
+                    }
+                }
             }
         }
         Ok(answers)
     }
 
-    /// A hint is sent once. If it is lost, the owner looks later.
+    /// Sends each hint until an owner has taken it, since the copy that owed it may be gone.
     async fn send_hints(self: Rc<Self>) {
         loop {
-            let (hints, evicted) =
-                (self.sessions.take_hints(MIN_SLACK).await, self.store.disks().take_evicted());
-            if hints.is_empty() && evicted.is_empty() {
+            let of_copies = self.sessions.take_hints(MIN_SLACK).await.into_iter();
+            let of_drives = self.store.disks().take_evicted().into_iter().map(Suspicion::OfDrives);
+            let new = of_copies.map(|(id, hint)| Suspicion::OfCopy(id, hint)).chain(of_drives);
+            let repeats = self.unheard.take().into_iter().map(|hint| (hint, true));
+            let mut batches = BTreeMap::<_, Vec<_>>::new();
+            walk(new.map(|hint| (hint, false)).chain(repeats), |(hint, is_repeat)| {
+                if let Some(config) = self.directory.machine().topology().shard_at(hint.slot()) {
+                    // Repeats go shard by shard, so that one which is refused takes no other with it.
+                    batches.entry((config.owner, is_repeat.then_some(config.shard))).or_default().push(hint);
+                }
+            })
+            .await;
+            if batches.is_empty() {
                 continue;
             }
-            let owner = |slot| self.directory.machine().topology().shard_at(slot).map(|it| it.owner);
-            let mut by_owner = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-            walk(hints, |hint| by_owner.entry(owner(hint.0.slot())).or_default().0.push(hint)).await;
-            walk(evicted, |slot| by_owner.entry(owner(slot)).or_default().1.push(slot)).await;
-            for (owner, (hints, evicted)) in by_owner.into_iter().filter_map(|(it, all)| Some((it?, all))) {
-                let hints = hints.chunks(BATCH).map(|it| Message::Hints(it.into(), Vec::new()));
-                for message in
-                    hints.chain(evicted.chunks(BATCH).map(|it| Message::Hints(Vec::new(), it.into())))
-                {
-                    let calls = self.calls.clone();
-                    spawn_local(async move { calls.call(owner, message, Instant::now() + TIMEOUT).await });
-                }
+            for ((owner, _), hints) in batches {
+                hints.chunks(BATCH).for_each(|it| drop(spawn_local(self.clone().deliver(owner, it.into()))));
             }
             sleep(REST).await;
+        }
+    }
+
+    async fn deliver(self: Rc<Self>, owner: NodeId, hints: Vec<Suspicion>) {
+        let deadline = Instant::now() + TIMEOUT;
+        if !matches!(self.calls.call(owner, Message::Hints(hints.clone()), deadline).await, Some(Ok(_))) {
+            sleep_until(deadline).await;
+            self.unheard.borrow_mut().extend(hints);
         }
     }
 
     async fn make_passes(self: Rc<Self>) {
         loop {
             let states = self.directory.owned_states();
-            self.shards.borrow_mut().retain(|shard, _| states.iter().any(|(owned, _)| owned == shard));
             let records = states.iter().map(|(_, state)| state.entries() as u32).sum::<u32>();
             let pause = MIN_SLACK.max(PAUSE_PER_RECORD * records);
             let silent =
@@ -183,13 +223,13 @@ impl Collector {
         let now = self.clock.now();
         let (state, time) =
             self.directory.machine().owned_at(now, shard.0).map(|(it, time)| (it.clone(), time))?;
-        let mut pass = self.with_shard(shard.0, |it| it.begin_pass(now, (&state, time), pause, silent))?;
+        let collector = self.of_shard(shard.0)?;
+        let mut pass = collector.borrow_mut().begin_pass(now, (&state, time), pause, silent);
         walk(state.sessions(), |(id, record)| {
-            let (machine, mut shards) = (self.directory.machine(), self.shards.borrow_mut());
-            shards.entry(shard).and_modify(|it| it.visit(&mut pass, machine.topology(), id, record));
+            collector.borrow_mut().visit(&mut pass, self.directory.machine().topology(), id, record);
         })
         .await;
-        if time.since(state.time()) >= self.shards.borrow_mut().get_mut(&shard)?.end_pass(pass) {
+        if time.since(state.time()) >= collector.borrow_mut().end_pass(pass) {
             let this = self.clone();
             spawn_local(async move { this.can_commit(shard.0).await });
         }
@@ -200,21 +240,22 @@ impl Collector {
         loop {
             let (now, mut looks) = (self.clock.now(), Vec::new());
             let mut next = now + MIN_SLACK;
-            for (shard, collector) in self.shards.borrow_mut().iter_mut() {
-                let machine = self.directory.machine();
+            for (shard, of_shard) in self.shards.borrow().iter() {
+                let (machine, mut collector) = (self.directory.machine(), of_shard.borrow_mut());
                 let Some(owned) = machine.owned_at(now, shard.0) else { continue };
                 let (most, mut polls) = (looks.len() + LOOKS_AT_ONCE, 0..POLLS_AT_ONCE);
                 while looks.len() < most
                     && collector.poll_timeout().is_some_and(|due| due <= now)
                     && polls.next().is_some()
                 {
-                    looks.extend(collector.poll_look(now, owned, machine.topology()).map(|it| (*shard, it)));
+                    let look = collector.poll_look(now, owned, machine.topology());
+                    looks.extend(look.map(|it| (*shard, of_shard.clone(), it)));
                 }
                 next = next.min(collector.poll_timeout().unwrap_or(next));
             }
             let is_busy = next <= now || !looks.is_empty();
-            for (shard, look) in looks {
-                spawn_local(self.clone().look(shard, look));
+            for (shard, collector, look) in looks {
+                spawn_local(self.clone().look(shard, collector, look));
             }
             if is_busy {
                 sleep(REST).await;
@@ -223,7 +264,7 @@ impl Collector {
         }
     }
 
-    async fn look(self: Rc<Self>, shard: ShardId, mut look: Look) {
+    async fn look(self: Rc<Self>, shard: ShardId, collector: OfShard, mut look: Look) {
         let (disks, mut step) = (self.store.disks(), Step::AskHolders);
         let is_freed = loop {
             step = match step {
@@ -250,7 +291,7 @@ impl Collector {
                 Step::Keep => break false,
             };
         };
-        self.shards.borrow_mut().entry(shard).and_modify(|it| it.finish(self.clock.now(), look, is_freed));
+        collector.borrow_mut().finish(self.clock.now(), look, is_freed);
         self.has_work.notify_one();
     }
 
@@ -274,13 +315,11 @@ impl Collector {
             && self.directory.commit(slot, Command::Used(Vec::new()), deadline, drop).await.is_ok()
     }
 
-    /// Changes the collector of the shard of `slot`, if this node owns that.
-    fn with_shard<T>(&self, slot: Slot, change: impl FnOnce(&mut idle::Collector) -> T) -> Option<T> {
+    /// The collector of the shard of `slot`, if this node owns that and has not sealed it.
+    fn of_shard(&self, slot: Slot) -> Option<OfShard> {
         let machine = self.directory.machine();
-        let config = machine.topology().shard_at(slot).filter(|it| it.owner == self.links.id())?;
-        let mut shards = self.shards.borrow_mut();
-        Some(change(
-            shards.entry(config.shard).or_insert_with(|| idle::Collector::new(self.forget_lost_after)),
-        ))
+        let config = machine.owned_at(self.clock.now(), slot).and(machine.topology().shard_at(slot))?;
+        let new = || Rc::new(RefCell::new(idle::Collector::new(self.forget_lost_after)));
+        Some(self.shards.borrow_mut().entry(config.shard).or_insert_with(new).clone())
     }
 }

@@ -37,7 +37,9 @@ pub struct Collector {
     outages: BTreeMap<NodeId, (u32, Stamp)>,
     /// The latest use of any named session that eviction has ended in each namespace, and when that was noted.
     horizons: BTreeMap<Namespace, (ShardTime, Time)>,
-    last_pass: Option<(Time, ShardTime)>,
+    last_pass: Option<(Time, ShardTime, Stamp)>,
+    /// The processes that the shard knew of then.
+    lives: BTreeSet<NodeId>,
     /// A pass schedules the lifetimes that end within this time.
     reach: Duration,
 }
@@ -47,8 +49,10 @@ pub struct Collector {
 pub struct Pass {
     now: Time,
     time: ShardTime,
-    /// The same at the last pass.
-    before: (Time, ShardTime),
+    /// The same at the last pass, and the shard's stamp then.
+    before: (Time, ShardTime, Stamp),
+    /// The processes that have succeeded an earlier life since. As holders they take its place, which hides its death.
+    restarted: BTreeSet<NodeId>,
     evicted: BTreeSet<Slot>,
     deaths: BTreeMap<NodeId, Time>,
     least_slack: Option<Duration>,
@@ -80,8 +84,20 @@ pub(super) struct Watch {
 impl Collector {
     /// A dead home's named sessions are kept for `forget_lost_after`, whatever is left of them.
     pub fn new(forget_lost_after: Duration) -> Self {
-        let (watches, queue, evicted, deaths, outages, horizons, last_pass, reach) = Default::default();
-        Self { forget_lost_after, watches, queue, evicted, deaths, outages, horizons, last_pass, reach }
+        let (watches, queue, evicted, deaths, outages, horizons, last_pass, lives, reach) =
+            Default::default();
+        Self {
+            forget_lost_after,
+            watches,
+            queue,
+            evicted,
+            deaths,
+            outages,
+            horizons,
+            last_pass,
+            lives,
+            reach,
+        }
     }
 
     /// A hint that a holder has nothing left of `id`.
@@ -125,9 +141,16 @@ impl Collector {
             self.outages.entry(*node).or_insert((*pulse, state.stamp()));
         }
         self.horizons.retain(|_, (_, noted)| now.since(*noted) < HORIZON_KEPT_FOR);
-        let before = self.last_pass.replace((now, time)).unwrap_or((now, time));
+        let this_pass = (now, time, state.stamp());
+        let before = self.last_pass.replace(this_pass).unwrap_or(this_pass);
+        let mut restarted = BTreeSet::new();
+        if state.processes().any(|node| !self.lives.contains(&node)) {
+            let known = std::mem::replace(&mut self.lives, state.processes().collect());
+            let hosts = BTreeSet::from_iter(known.iter().map(|node| node.key));
+            restarted.extend(self.lives.difference(&known).filter(|node| hosts.contains(&node.key)));
+        }
         let (evicted, deaths) = (std::mem::take(&mut self.evicted), BTreeMap::new());
-        Pass { now, time, before, evicted, deaths, least_slack: None }
+        Pass { now, time, before, restarted, evicted, deaths, least_slack: None }
     }
 
     /// Shows the pass one record.
@@ -152,11 +175,15 @@ impl Collector {
             })
         };
         let holders = record.holders.iter().map(|it| it.node).filter(|_| !has_stripe(record));
-        let has_lost_holder = holders.filter(|node| death(*node) == Some(None)).count() > 0;
+        let is_lost = |node: &NodeId| death(*node) == Some(None) || pass.restarted.contains(node);
+        let has_lost_holder = holders.filter(is_lost).count() > 0;
         let is_orphan_due = match death(record.home) {
             None => false,
-            Some(None) => !has_stripe(record) || self.forget_lost_after.is_zero(),
-            Some(Some(at)) => (pass.before.0.since(at)..now.since(at)).contains(&self.forget_lost_after),
+            // A dead node's last request may land after its death is known.
+            Some(Some(at)) if record.epoch <= pass.before.2 => {
+                (pass.before.0.since(at)..now.since(at)).contains(&self.forget_lost_after)
+            }
+            Some(_) => !has_stripe(record) || self.forget_lost_after.is_zero(),
         };
         let is_hinted = !pass.evicted.is_empty() && pass.evicted.contains(&id.slot());
         let is_watched = || self.watches.get(id).is_some_and(|it| it.suspect_from.is_some());

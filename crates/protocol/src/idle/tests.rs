@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use tensorkeel_core::{
-    ChunkId, ChunkRef, Digest, Incarnation, Member, Name, Namespace, NodeId, SessionId, Stripe,
+    ChunkId, ChunkRef, Digest, Incarnation, KeyId, Member, Name, Namespace, NodeId, SessionId, Stripe,
 };
 
 use super::*;
@@ -135,6 +135,36 @@ fn a_fork_without_blocks_of_its_own_stays_until_eviction_has_ended_a_later_sessi
     use_parent(&mut world);
 
     assert_eq!(world.listed(), BTreeSet::from([parent]));
+}
+
+#[test]
+fn a_record_is_looked_at_if_its_home_s_death_was_known_before_it_or_a_holder_s_is_hidden_by_its_next_life() {
+    let life = |name, life| Member::new(Name::new(name).unwrap(), Incarnation(life), String::new());
+    let (mut topology, mut state, mut collector) =
+        (Topology::default(), ShardState::empty(1), Collector::new(FORGET));
+    topology.learn_member(life("home", 2));
+    let mut is_looked_at_after = |from: Member, head, op| {
+        let (now, at, id) = (Time::default(), ShardTime::default(), RequestId(state.index() + 1));
+        let command = Command::Session(SessionId::chain(&Namespace::new("m").unwrap(), KeyId(head)), op);
+        state.apply(&Entry { from: from.id, id, oldest_open: id, at, command }, &mut |_, _| {});
+        topology.learn_member(from);
+        let mut pass = collector.begin_pass(now, (&state, at), TICK, &BTreeMap::new());
+        state.sessions().for_each(|(id, record)| collector.visit(&mut pass, &topology, id, record));
+        collector.end_pass(pass);
+        let Some(mut look) = collector.poll_look(now, (&state, at), &topology) else { return false };
+        let kept = Answer { idle: None, is_at_home: false, is_busy: false, remains: Remains::Kept };
+        look.holders_answered(now, &[Some(kept)]);
+        collector.finish(now, look, false);
+        true
+    };
+    let create = SessionOp::Create(vec![ChunkRef::bare(ChunkId(Digest::from(1)), 1, 1)]);
+
+    assert!(is_looked_at_after(life("home", 1), 1, create.clone()));
+    assert!(is_looked_at_after(life("home", 1), 2, create));
+
+    assert!(!is_looked_at_after(life("reader", 1), 2, SessionOp::Read { hold: true }));
+    assert!(is_looked_at_after(life("reader", 2), 2, SessionOp::Read { hold: true }));
+    assert!(!is_looked_at_after(life("reader", 2), 2, SessionOp::Read { hold: true }));
 }
 
 #[test]

@@ -17,13 +17,18 @@ const OF_CHAIN: usize = 2;
 async fn begin() -> Result<(Sim, String, Range<u64>)> {
     let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
     let name = name_owned_by(&sim, OF_SESSION).await?;
-    let (map, owner) = (sim.client(0).map().await?, NodeKey::of(&sim.client(OF_CHAIN).node()));
+    let first = number_owned_by(&sim, OF_CHAIN).await?;
+    Ok((sim, name, first..first + 2))
+}
+
+/// That of a block whose key is in a shard of `host`.
+pub(crate) async fn number_owned_by(sim: &Sim, host: usize) -> Result<u64> {
+    let (map, owner) = (sim.client(0).map().await?, NodeKey::of(&sim.client(host).node()));
     let is_owned = |number: &u64| {
         let slot = KeyId::of(sim.cache(0).namespace(), key(*number).as_bytes()).slot();
         map.shards.iter().any(|shard| shard.covers(slot) && shard.owner.key == owner)
     };
-    let first = (0..).find(is_owned).context("they never end")?;
-    Ok((sim, name, first..first + 2))
+    (0..).find(is_owned).context("they never end")
 }
 
 async fn name_owned_by(sim: &Sim, host: usize) -> Result<String> {

@@ -29,7 +29,7 @@ async fn lasts(sim: &Sim, asked: usize, name: &str, since: Instant, limit: u64) 
     Ok(since.elapsed().as_secs())
 }
 
-async fn entries(sim: &Sim) -> Result<u64> {
+pub(crate) async fn entries(sim: &Sim) -> Result<u64> {
     let of = async |host| anyhow::Ok(sim.client(host).status().await?.directory_entries);
     Ok(try_join_all(sim.running().into_iter().map(of)).await?.into_iter().sum())
 }

@@ -4,6 +4,7 @@
 
 mod attachments;
 mod drives;
+mod emptied;
 mod handles;
 mod idle;
 mod keys;
