@@ -78,7 +78,7 @@ Since those runs a census names up to 64 marks at once, instead of their sum fir
 
 - A chunk's last use first stayed when the record that made it was freed. Idle twins of a parent that had just been freed would then both have gone, as "in use by others".
 - A chunk kept only its latest claim. A second fork of a prompt then erased the word of a first, whose shard was silent, and that one lost its blocks although no message was lost. An independent test found it.
-  The campaign had excused every fork without a mark. A chunk with several claimants now waits for every shard. Keeping each claim would take 200 MB for a prompt with 1,300 forks a second.
+  The campaign had excused every fork without a mark. A chunk with several claimants then waited for every shard. Keeping each claim would take 200 MB for a prompt with 1,300 forks a second.
 - A fragment is stored once, although two hosts may list its chunk with different stripes. The second stripe now gets a label of its own. Drives of format 9 have none, so there it takes another fragment of that stripe on the holder.
 - A test of `drain --evict` handed over the idlest session and expected all of it to stay. Its later fragments evicted an earlier one, which is the right order. Its session is now not the idlest.
 
@@ -89,3 +89,13 @@ The stories in `simcluster` do the same to whole nodes.
 
 **An independent attempt to break it** read the rules and wrote four stories, two of them controls. One found the overwritten claim, and passes since its fix.
 The other shows what that fix costs. A chunk that two forks have claimed waits for every shard. So while any shard was silent, it was still on the drives ten minutes after all its records were freed. With one fork it went.
+
+A chunk now remembers who claimed it, and waits only for their shards.
+
+| what it keeps | why not |
+|---|---|
+| A few claimants, and "all" beyond that | A prompt with more forks has the same bug |
+| A bitmap of slots | Its cells straddle shards, so a silent neighbour would still hold the erasure up |
+| For each shard, the span of its claimants and the latest claim | Chosen. It is exact unless that shard is split meanwhile, and then it errs towards keeping |
+
+That is 32 bytes for each chunk and each shard with a claim that no census has checked. Both stories pass, and so does that of the overwritten claim.

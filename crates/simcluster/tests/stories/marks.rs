@@ -204,9 +204,7 @@ fn a_silent_shard_holds_up_no_erasure_of_what_one_fork_had() {
     story(async || free_forks_beside_a_silent_shard(1).await);
 }
 
-/// Expected to fail: the README lists it as a known issue.
 #[test]
-#[should_panic(expected = "replay")]
 fn a_silent_shard_holds_up_no_erasure_of_what_two_forks_had() {
     story(async || free_forks_beside_a_silent_shard(2).await);
 }

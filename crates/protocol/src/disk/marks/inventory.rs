@@ -1,5 +1,6 @@
 //! What a holder keeps: its fragments, beside the marks that say which are alive.
 
+mod claimants;
 mod eviction;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, Namespace, Slot, Stripe};
 
+use self::claimants::Claimants;
 use super::mirror::Mirror;
 use super::pace::MAX_PERIOD;
 use super::{Changes, Fingerprint, RecordKey, Span};
@@ -27,6 +29,7 @@ pub struct Inventory {
     fragments: BTreeMap<FragmentId, Held>,
     mirror: Mirror,
     doubts: BTreeMap<Fingerprint, Doubt>,
+    claimants: Claimants,
     /// Each with the size of its fragments. An empty place is used again.
     namespaces: Vec<(Namespace, u64)>,
     /// How many fragments there are of each stripe.
@@ -117,12 +120,10 @@ struct Doubt {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum State {
-    /// The shard of the witness has not answered a census since.
+    /// The shard of the witness, or of one of its [`Claimants`], has not answered a census since.
     Claimed {
         /// When a pinned record last claimed it, unless a census has checked that.
         pinned_at: Option<Time>,
-        /// Other records may list it than the witness, so every shard must answer.
-        awaits_all: bool,
     },
     /// No mark lists it. So many censuses have seen that, and so many of those had an answer from every shard.
     Unlisted { misses: u8, sure_misses: u8 },
@@ -172,14 +173,18 @@ impl Inventory {
             }
             self.note_if_missed(chunk.into());
             // It takes over what an earlier claim, or an earlier life, has left unchecked.
-            let (pinned_at, awaits_all) = match self.doubts.get(&chunk.into()) {
-                Some(earlier @ Doubt { state: State::Claimed { pinned_at, awaits_all }, .. }) => {
-                    (*pinned_at, *awaits_all || earlier.is_found || earlier.witness != claim.record)
+            let earlier = self.doubts.get(&chunk.into());
+            match earlier {
+                Some(it) if it.is_unheard() => {
+                    self.claimants.add(chunk.into(), Span::of_slots(Slot(0), Slot(u32::MAX)), now)
                 }
-                earlier => (None, earlier.is_some_and(Doubt::is_unheard)),
-            };
-            let state =
-                State::Claimed { pinned_at: claim.is_pinned.then_some(now).or(pinned_at), awaits_all };
+                Some(it) if it.is_claimed() && it.witness != claim.record => {
+                    self.claimants.add(chunk.into(), Span::of(it.witness), it.since)
+                }
+                _ => {}
+            }
+            let pinned_at = earlier.and_then(Doubt::pinned_at);
+            let state = State::Claimed { pinned_at: claim.is_pinned.then_some(now).or(pinned_at) };
             self.doubts
                 .insert(chunk.into(), Doubt { witness: claim.record, since: now, state, is_found: false });
         }
@@ -195,7 +200,7 @@ impl Inventory {
     pub fn found(&mut self, now: Time, stored: &Stored, witness: RecordKey, used: Age) {
         self.inherited_age = self.inherited_age.max(used.before(now.0));
         self.insert(stored, used);
-        let (chunk, state) = (stored.id.chunk.into(), State::Claimed { pinned_at: None, awaits_all: false });
+        let (chunk, state) = (stored.id.chunk.into(), State::Claimed { pinned_at: None });
         if self.mirror.listed(chunk).is_none() {
             let is_found = Safeguard::ConfirmFoundFragments.is_on();
             self.doubts.entry(chunk).or_insert(Doubt { witness, since: now, state, is_found });
@@ -374,6 +379,7 @@ impl Inventory {
         self.namespaces[held.namespace as usize].1 -= u64::from(held.bytes);
         if self.of_fingerprint(id.chunk.into()).next().is_none() {
             self.doubts.remove(&id.chunk.into());
+            self.claimants.forget(id.chunk.into());
         }
         self.released.push(id);
         held.bytes.into()
@@ -437,6 +443,11 @@ impl Inventory {
         self.found_at.take_if(|found_at| *found_at <= as_of);
     }
 
+    /// The shards begin at these keys, which are sorted.
+    pub(super) fn learn_shards(&mut self, firsts: Vec<RecordKey>) {
+        self.claimants.shards = firsts;
+    }
+
     /// Judges some of the doubts that follow `after`. Returns the last, unless none is left.
     pub(super) fn sweep(
         &mut self,
@@ -447,12 +458,14 @@ impl Inventory {
         let doubts = self.doubts.range((after.map_or(Unbounded, Excluded), Unbounded)).take(DOUBTS_AT_ONCE);
         let doubts = Vec::from_iter(doubts.map(|(chunk, doubt)| (*chunk, *doubt)));
         for &(chunk, mut doubt) in &doubts {
+            let is_silent = self.claimants.check(chunk, census) || census.is_silent(Span::of(doubt.witness));
+            let is_checked =
+                |at: Time| at < census.as_of && !is_silent || !Safeguard::ClaimsAwaitTheirShard.is_on();
             let (misses, sure_misses) = match doubt.state {
-                State::Claimed { pinned_at, awaits_all } if !census.has_checked(&doubt, doubt.since) => {
+                State::Claimed { pinned_at } if !is_checked(doubt.since) => {
                     // The forks of a busy prompt must not keep a pin from ever being checked.
-                    let pinned_at = pinned_at.filter(|at| !census.has_checked(&doubt, *at));
-                    self.doubts
-                        .insert(chunk, Doubt { state: State::Claimed { pinned_at, awaits_all }, ..doubt });
+                    let pinned_at = pinned_at.filter(|at| !is_checked(*at));
+                    self.doubts.insert(chunk, Doubt { state: State::Claimed { pinned_at }, ..doubt });
                     continue;
                 }
                 State::Claimed { .. } if self.mirror.listed(chunk).is_some() => {
@@ -564,7 +577,12 @@ impl Doubt {
     }
 
     fn is_pinned(&self) -> bool {
-        matches!(self.state, State::Claimed { pinned_at: Some(_), .. })
+        self.pinned_at().is_some()
+    }
+
+    fn pinned_at(&self) -> Option<Time> {
+        let State::Claimed { pinned_at } = self.state else { return None };
+        pinned_at
     }
 
     /// Whether it was found, and a shard that has not answered since may list it.
@@ -585,14 +603,10 @@ impl Doubt {
 }
 
 impl Census<'_> {
-    /// Whether it has had an answer from the shards of all who have claimed a chunk, that is no older than `since`.
-    fn has_checked(&self, doubt: &Doubt, since: Time) -> bool {
-        let later = self.silent.partition_point(|span| span.last < doubt.witness);
-        let is_silent = match doubt.state {
-            State::Claimed { awaits_all: true, .. } => !self.silent.is_empty(),
-            _ => self.silent.get(later).is_some_and(|span| span.first <= doubt.witness),
-        };
-        since < self.as_of && !is_silent || !Safeguard::ClaimsAwaitTheirShard.is_on()
+    /// Whether any part of `span` has given no answer.
+    fn is_silent(&self, span: Span) -> bool {
+        let later = self.silent.partition_point(|silent| silent.last < span.first);
+        self.silent.get(later).is_some_and(|silent| silent.first <= span.last)
     }
 }
 

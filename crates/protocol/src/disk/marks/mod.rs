@@ -128,6 +128,10 @@ impl From<ChunkId> for Fingerprint {
 }
 
 impl Span {
+    fn of(record: RecordKey) -> Self {
+        Self { first: record, last: record }
+    }
+
     fn of_slots(first: Slot, last: Slot) -> Self {
         let key = |slot: Slot, low: u32| RecordKey(u64::from(slot.0) << u32::BITS | u64::from(low));
         Self { first: key(first, 0), last: key(last, u32::MAX) }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tensorkeel_core::{NodeId, Stripe};
 
 use super::inventory::Census;
-use super::{Ask, Fingerprint, Inventory, Known, MAX_KNOWN, Question, Reply, Span};
+use super::{Ask, Fingerprint, Inventory, Known, MAX_KNOWN, Question, RecordKey, Reply, Span};
 use crate::directory::Topology;
 use crate::{Safeguard, Time};
 
@@ -25,6 +25,8 @@ pub struct Round {
     as_of: Time,
     is_census: bool,
     stripes: Vec<Stripe>,
+    /// Where each shard begins.
+    shards: Vec<RecordKey>,
     /// Each with whether its sum is known to differ.
     due: BTreeMap<NodeId, Vec<(Span, bool)>>,
     unanswered: usize,
@@ -35,13 +37,15 @@ pub struct Round {
 impl Round {
     /// It accepts answers that are up to `max_age` old now. Rounds must not overlap.
     pub fn begin(now: Time, max_age: Duration, inventory: &Inventory, topology: &Topology) -> Self {
+        let spans = Vec::from_iter(topology.spans().map(|(first, last)| Span::of_slots(first, last)));
         let mut this = Self {
             as_of: Time(now.0.saturating_sub(max_age)),
             is_census: inventory.has_doubts(),
             stripes: inventory.listed_stripes(),
+            shards: spans.iter().map(|span| span.first).collect(),
             due: BTreeMap::new(),
             unanswered: 0,
-            silent: topology.spans().map(|(first, last)| Span::of_slots(first, last)).collect(),
+            silent: spans,
             swept: None,
         };
         this.silent.retain(|span| this.is_census || inventory.tags(*span).next().is_some());
@@ -157,6 +161,7 @@ impl Round {
         assert!(self.has_asked_all(), "a shard that was not asked would pass for one that lists nothing");
         if self.swept.is_none() {
             self.silent.sort_unstable_by_key(|span| span.first);
+            inventory.learn_shards(std::mem::take(&mut self.shards));
         }
         let census = Census { as_of: self.as_of, silent: &self.silent };
         self.swept = self.is_census.then(|| inventory.sweep(now, census, self.swept)).flatten();
