@@ -6,7 +6,7 @@
 
 **Cause.** Holders keep fragments by chunk, and a session may list only the first blocks of one.
 
-**Fix.** If a truncate, an overlapping append or a fork ends inside a chunk that has a stripe, the node copies the blocks that stay to a new chunk. It fetches them if need be.
+**The first fix.** If a truncate, an overlapping append or a fork ends inside a chunk that has a stripe, the node copies the blocks that stay to a new chunk. It fetches them if need be.
 The same commit lists that instead, and the sweep erases the old one. The directory is unchanged. Erasing inside a chunk was no option: its id covers all its blocks, so it could not be read back.
 
 **Test.** `blocks_that_are_cut_off_inside_a_chunk_leave_the_drives_and_the_rest_stays`.
@@ -28,8 +28,8 @@ A new home finds parts as it fetches the session. Other copies take that commit 
 
 **Test.** `blocks_that_are_cut_off_while_memory_is_full_leave_the_drives_once_it_has_room`, which also appends behind the part.
 
-**Left.** If the home ends before it has room, and nobody opens the session again, the part stays until the session is freed. The later commit also counts as a use, and so lengthens a lifetime once.
+**What that left.** If the home ended before it had room, and nobody opened the session again, the part stayed until the session was freed. Only the home knew of it.
 
-**For rewinds.** A rewind inside a chunk waits up to 1 s for its copy to be written. It could always list the part and leave the copy to this loop, and the original would stay marked meanwhile.
-That was not done. Every rewind would then end in a second truncate behind its next append, which drops other hosts' spares of the tail, and the case that is left above would need no full memory.
-It needs the command of the first row, and an owner that has an orphan's parts replaced.
+**The present fix.** [The record says which chunks are parts](rewinds.md), so the shard's owner replaces those that a home has left. The first option of the table was built after all, and the call itself no longer copies.
+
+**Tests.** `blocks_that_are_cut_off_leave_the_drives_although_their_home_has_ended_without_room`, and the story beside it in which the whole cluster stops.

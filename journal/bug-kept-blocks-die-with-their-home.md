@@ -12,3 +12,6 @@ A truncate also chose the copy's stripe as for new blocks. So a home without dri
 **Test.** `what_a_truncate_or_a_fork_keeps_of_a_chunk_outlasts_its_home_at_once`.
 
 **Cost.** Such a call takes a write to the drives longer, and 1 s at most. If the drives need more, or the home dies between the commit and the answer, the copy is as exposed as a new block.
+
+**The present fix.** That wait is gone, and so is the exposure: [the original stays listed](rewinds.md) until the copy is on the drives. The test above no longer excuses slow drives.
+`what_a_cut_keeps_outlasts_its_home_although_no_drive_has_taken_a_write_since` has them hang.

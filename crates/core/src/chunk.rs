@@ -46,6 +46,25 @@ pub struct ChunkRef {
     /// If a put began with it: a generation of its first key's shard, no later than the one in which it won that key.
     /// It is left out of comparisons too.
     pub claimed_in: Option<NonZeroU32>,
+    /// So is this.
+    pub cut: Cut,
+}
+
+/// What a truncate or a fork that ended inside a chunk has made of it.
+///
+/// The lowest bit says that only a part is used. In a copy of a part, the others are from the first original's id.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut(pub u32);
+
+impl Cut {
+    /// Whether the chunk has more blocks than are used.
+    pub fn is_part(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    fn original(self) -> Option<NonZeroU32> {
+        NonZeroU32::new(self.0 >> 1)
+    }
 }
 
 /// A few hosts' drives, named by the place on the ring of members at which they begin.
@@ -62,16 +81,53 @@ impl ChunkRef {
             first_key: KeyHash::of(blocks[0].key.as_bytes()),
             stripe: None,
             claimed_in: None,
+            cut: Cut::default(),
         }
     }
 
     /// Refers to a chunk of which only the id and size matter, as in a model or a test.
     pub fn bare(id: ChunkId, blocks: u32, bytes: u32) -> Self {
-        Self { id, blocks, bytes, first_key: KeyHash::of(&id.0.0), stripe: None, claimed_in: None }
+        Self {
+            id,
+            blocks,
+            bytes,
+            first_key: KeyHash::of(&id.0.0),
+            stripe: None,
+            claimed_in: None,
+            cut: Cut::default(),
+        }
+    }
+
+    /// The same, with no more than its first `blocks`.
+    #[must_use]
+    pub fn front(self, blocks: u32) -> Self {
+        Self {
+            blocks: self.blocks.min(blocks),
+            cut: Cut(self.cut.0 | u32::from(blocks < self.blocks)),
+            ..self
+        }
+    }
+
+    /// The same, as a copy of the blocks that `part` uses. All such copies choose the same drives, and so share fragments.
+    #[must_use]
+    pub fn replacing(self, part: Self) -> Self {
+        Self { stripe: part.stripe, cut: Cut(part.original().get() << 1), ..self }
+    }
+
+    /// Whether both are fronts of one chunk, or copies of such. That rests on 31 bits, so bytes are kept only for equal ids.
+    pub fn shares_original_with(self, other: Self) -> bool {
+        let has_copy = self.cut.original().or(other.cut.original()).is_some();
+        self.id == other.id
+            || has_copy && (self.first_key, self.original()) == (other.first_key, other.original())
+    }
+
+    fn original(self) -> NonZeroU32 {
+        let own = || NonZeroU32::new(u128::from_le_bytes(self.id.0.0) as u32 >> 1);
+        self.cut.original().or_else(own).unwrap_or(NonZeroU32::MIN)
     }
 }
 
-/// The id fixes the other fields, apart from the stripe and the claim. An append may be repeated from a host with others.
+/// The id fixes the other fields, apart from the stripe, the claim and the cut. An append may be repeated from a host with others.
 impl PartialEq for ChunkRef {
     fn eq(&self, other: &Self) -> bool {
         (self.id, self.blocks) == (other.id, other.blocks)

@@ -20,7 +20,7 @@ mod stored;
 pub mod weights;
 
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
-pub use chunk::{ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe, split_into_chunks};
+pub use chunk::{ChunkId, ChunkRef, Cut, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe, split_into_chunks};
 pub use digest::Digest;
 pub use error::{Error, Result};
 pub use key::{KeyHash, KeyId};

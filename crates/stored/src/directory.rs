@@ -260,6 +260,9 @@ pub struct Chunks {
     /// The generation in which a put won its first key, or zero.
     #[prost(uint32, repeated, tag = "6")]
     pub claimed_in: Vec<u32>,
+    /// One if only a part of it is used, plus twice the fingerprint of the chunk from which it was copied. It may end early.
+    #[prost(uint32, repeated, tag = "7")]
+    pub cuts: Vec<u32>,
 }
 
 /// Links of one namespace, in columns.

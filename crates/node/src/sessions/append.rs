@@ -30,7 +30,7 @@ impl Sessions {
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
         let lock = self.lock(&session, deadline).await?;
-        let mut chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
+        let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
         let beyond = || Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}"));
         // A handle that is not current may be short of an unconfirmed append. The directory says why it is refused.
@@ -44,20 +44,17 @@ impl Sessions {
             agreement =
                 Box::pin(self.agrees(&session, self.with_all_holders(&session), at, &new, deadline)).await;
         }
-        let mut kept = None;
-        // An append that overlaps the end and goes beyond it truncates too.
-        let cuts = is_current && at < len && (truncate || agreement == Ok(true) && at + blocks > len);
-        if cuts && let Some((copy, chunk)) = Box::pin(self.kept_by_truncate(&session, at, deadline)).await {
-            let stripe = copy.stripe.filter(|_| self.holdings.store.disks().admit_copy(&copy));
-            kept = Some(ChunkRef { stripe, ..copy });
-            chunks.insert(0, chunk);
+        // An append that overlaps the end and goes beyond it truncates too. Either may land after this call has ended.
+        if is_current
+            && at < len
+            && (truncate || agreement == Ok(true) && at + blocks > len)
+            && let Some(last) = self.holdings.with_copy(&session, |copy| copy.prefix(at).last()).flatten()
+        {
+            self.replace_if_part(&session, last, None);
         }
-        let kept_blocks = kept.map_or(0, |kept| kept.blocks);
-        let appending =
-            Appending::new(Handle { len, ..handle }, at - kept_blocks, kept_blocks + blocks, truncate)
-                .only_cutting(kept.is_some() && blocks == 0);
+        let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let outcome = self
-            .drive_append(lock, appending, &chunks, kept, &[], || agreement == Ok(true), report, deadline)
+            .drive_append(lock, appending, &chunks, &[], || agreement == Ok(true), report, deadline)
             .await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
@@ -70,36 +67,27 @@ impl Sessions {
         {
             self.holdings.touch(&session, |_, _| true);
         }
-        if let Some(kept) = kept {
-            drop(chunks);
-            Box::pin(self.holdings.store.disks().secure_copy(kept, None, deadline)).await;
-        }
         Ok(self.current(&session, Handle { len, ..handle }))
     }
 
     /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
     ///
     /// `claims` are the [`claimed_in`](ChunkRef::claimed_in) of the first of `chunks`.
-    /// `kept` lists the very first, if that is a copy of blocks which the session has already.
     #[expect(clippy::too_many_arguments, reason = "sessions and chains each need some")]
     pub(super) async fn drive_append(
         self: &Rc<Self>,
         mut lock: SessionLock,
         mut appending: Appending,
         chunks: &[Chunk],
-        kept: Option<ChunkRef>,
         claims: &[Option<NonZeroU32>],
         agrees: impl Fn() -> bool,
         report: Option<Rc<FateReport>>,
         deadline: Instant,
     ) -> Result<Result<u32, Verdict>> {
         let session = lock.session().clone();
-        let (at, new) =
-            kept.map_or((appending.at(), chunks), |it| (appending.at() + it.blocks, &chunks[1..]));
-        let blocks = new.iter().map(|chunk| chunk.len() as u32).sum();
+        let (at, blocks) = (appending.at(), chunks.iter().map(|chunk| chunk.len() as u32).sum());
         let follows_disk = self.holdings.with_copy(&session, |copy| follows_disk(copy, at, blocks));
-        let mut listing = self.listing_of(new, follows_disk.flatten());
-        listing.splice(..0, kept);
+        let mut listing = self.listing_of(chunks, follows_disk.flatten());
         listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);

@@ -262,7 +262,7 @@ impl Sessions {
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
         Ok(self
-            .drive_append(lock, appending, &chunks, None, &claims, || false, None, deadline)
+            .drive_append(lock, appending, &chunks, &claims, || false, None, deadline)
             .await?
             .ok()
             .map(|_| kept))

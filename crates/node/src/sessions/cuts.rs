@@ -1,191 +1,181 @@
-//! Truncates and forks that end inside a chunk which is meant for the drives.
+//! Gets blocks off the drives that a truncate or a fork has cut off inside a chunk.
 //!
-//! The drives keep a chunk whole for as long as any session lists a part of it. So the blocks that stay are copied to a chunk of
-//! their own, which is listed instead. Neither call may fail for want of those bytes or of room, so it then lists the part.
-//! The session's home replaces that with a copy as soon as it can.
+//! Such a call lists a *part* of the chunk, and waits for nothing: the drives keep a chunk whole while any session lists
+//! a part of it. Soon after, the session's home copies the part to a chunk of its own, sees that on the drives, and has it
+//! listed instead. The shard's owner does the same for the parts that stay in an idle record.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::iter::once;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::disk::Reference;
 use tensorkeel_protocol::residency::Class;
-use tensorkeel_protocol::state::{SessionOp, Verdict};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tensorkeel_protocol::state::{Replacement, SessionOp, Verdict};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Sessions;
-use super::holdings::{Tiers, is_resident};
-use crate::store::{Cached, Need, Purpose};
+use super::holdings::{MAX_SOURCES, Tiers, want};
+use crate::directory::walk;
+use crate::store::{Cached, Need, Purpose, Want};
 
-/// For one attempt to replace a part, and between the passes over all.
-const ATTEMPT_TIME: Duration = Duration::from_secs(2);
+/// For each step of an attempt, and before the first. The turn that has cut the chunk has usually ended by then.
+const STEP_TIME: Duration = Duration::from_secs(2);
+/// The pauses between attempts grow to this.
+const MAX_PAUSE: Duration = STEP_TIME.saturating_mul(8);
+/// An owner leaves a record to its home until it has been idle for this long, and looks for parts as often.
+const PATIENCE: Duration = STEP_TIME.saturating_mul(4);
+/// Its passes are this much further apart for each record, which takes about a thousandth of that to visit.
+const PAUSE_PER_RECORD: Duration = Duration::from_micros(200);
+/// Each pins a chunk and its copy.
+const ATTEMPTS_AT_ONCE: usize = 8;
 
-/// The chunks of which sessions at home here may list only a part.
-#[derive(Default)]
+/// The parts that this node is about to replace.
 pub(super) struct Parts {
-    left: RefCell<BTreeSet<(SessionId, ChunkId)>>,
-    has_more: Notify,
+    noted: RefCell<BTreeSet<(SessionId, ChunkId)>>,
+    attempts: Semaphore,
 }
 
-impl Parts {
-    /// `session` lists `part` of `chunk`, which may be all of it.
-    pub(super) fn check(&self, session: &SessionId, part: ChunkRef, chunk: &Chunk) {
-        if is_part(part, chunk) {
-            self.note(session, part.id);
-        }
-    }
+/// Where a session lists a chunk.
+struct Place {
+    epoch: Stamp,
+    index: u32,
+    want: Want,
+    reference: Reference,
+}
 
-    fn note(&self, session: &SessionId, chunk: ChunkId) {
-        if session.as_chain().is_none() {
-            self.left.borrow_mut().insert((session.clone(), chunk));
-            self.has_more.notify_one();
-        }
+impl Default for Parts {
+    fn default() -> Self {
+        Self { noted: RefCell::default(), attempts: Semaphore::new(ATTEMPTS_AT_ONCE) }
     }
 }
 
 impl Sessions {
-    /// The blocks before position `at` of the chunk that a truncate there would cut.
-    pub(super) async fn kept_by_truncate(
-        &self,
+    /// `session` lists `listed`, or is about to. Only the `chunk` itself shows a part that format 9 has stored.
+    pub(super) fn replace_if_part(
+        self: &Rc<Self>,
         session: &SessionId,
-        at: u32,
-        deadline: Instant,
-    ) -> Option<(ChunkRef, Chunk)> {
-        let (index, id) = self.holdings.with_copy(session, |copy| {
-            let (index, part) = copy.prefix(at).enumerate().last()?;
-            (part.stripe.is_some() && part.blocks < copy.chunks()[index].chunk.blocks)
-                .then_some((index, part.id))
-        })??;
-        let kept = self.fetch_and_copy(session, at, index, deadline).await;
-        if kept.is_none() {
-            self.parts.note(session, id);
+        listed: ChunkRef,
+        chunk: Option<&Chunk>,
+    ) {
+        if (listed.cut.is_part() || chunk.is_some_and(|chunk| is_part(listed, chunk)))
+            && listed.stripe.is_some()
+            && session.as_chain().is_none()
+            && self.parts.noted.borrow_mut().insert((session.clone(), listed.id))
+        {
+            spawn_local(self.clone().replace_part(session.clone(), listed.id));
         }
-        kept.flatten()
     }
 
-    /// Runs as long as the node.
-    pub(super) async fn replace_parts(self: Rc<Self>) {
+    /// Finds the parts in the shards that this node owns, since their homes may have ended. It runs as long as the node.
+    pub(super) async fn find_parts(self: Rc<Self>) {
+        let mut records = 0;
         loop {
-            if self.parts.left.borrow().is_empty() {
-                self.parts.has_more.notified().await;
-            }
-            sleep(ATTEMPT_TIME).await;
-            for (session, chunk) in self.parts.left.take() {
-                if self.replace_part(&session, chunk, Instant::now() + ATTEMPT_TIME).await.is_none() {
-                    self.parts.note(&session, chunk);
-                }
+            self.directory.rest(PATIENCE.max(PAUSE_PER_RECORD * std::mem::take(&mut records))).await;
+            for (_, state) in self.directory.owned_states() {
+                walk(state.sessions(), |(id, record)| {
+                    records += 1;
+                    let chunks = if id.as_chain().is_none() { &record.chunks[..] } else { &[] };
+                    chunks.iter().for_each(|chunk| self.replace_if_part(id, *chunk, None));
+                })
+                .await;
             }
         }
     }
 
-    /// It is `None` if that should be tried again. The next home of a session finds its parts as it fetches them.
-    async fn replace_part(&self, session: &SessionId, id: ChunkId, deadline: Instant) -> Option<()> {
-        let find = |copy: &SessionCopy<Cached>| {
-            let index = copy.chunks().iter().position(|it| it.chunk.id == id && copy.role() == Role::Home)?;
-            let at = copy.chunks()[..index].iter().map(|held| held.chunk.blocks).sum::<u32>();
-            Some((index, at, copy.chunks()[index].chunk))
-        };
-        // The call that has noted it may still be under way.
-        let lock = self.lock(session, deadline).await.ok()?;
-        let Some(place @ (index, at, part)) = self.holdings.with_copy(session, find).flatten() else {
+    async fn replace_part(self: Rc<Self>, session: SessionId, chunk: ChunkId) {
+        let mut pause = STEP_TIME;
+        loop {
+            sleep(pause).await;
+            let _permit = self.parts.attempts.acquire().await;
+            let at_home = self.holdings.with_copy(&session, |copy| place_at_home(&session, copy, chunk));
+            let Some(place) = at_home.flatten().or_else(|| self.place_in_idle_record(&session, chunk)) else {
+                break;
+            };
+            if Box::pin(self.attempt_replacement(&session, place)).await.is_some() {
+                break;
+            }
+            pause = MAX_PAUSE.min(2 * pause);
+        }
+        self.parts.noted.borrow_mut().remove(&(session, chunk));
+    }
+
+    fn place_in_idle_record(&self, session: &SessionId, chunk: ChunkId) -> Option<Place> {
+        let machine = self.directory.machine();
+        let (state, time) = machine.owned_at(self.now(), session.slot())?;
+        let record = state.session(session).filter(|record| time.since(record.used) >= PATIENCE)?;
+        let (index, chunk, reference) = find(session, state.stamp(), &record.chunks, chunk)?;
+        let holders =
+            record.holders.iter().rev().filter(|it| it.blocks > reference.position).map(|it| it.node);
+        let sources = once(record.home).chain(holders).filter(|it| it.key != self.me.key).take(MAX_SOURCES);
+        Some(Place {
+            epoch: record.epoch,
+            index,
+            want: Want { chunk, sources: sources.collect() },
+            reference,
+        })
+    }
+
+    /// It is `None` if that should be tried again.
+    async fn attempt_replacement(self: &Rc<Self>, session: &SessionId, place: Place) -> Option<()> {
+        let (Place { epoch, index, want, reference }, store) = (place, &self.holdings.store);
+        let (part, memory) = (want.chunk, store.memory());
+        let arrival =
+            store.fetch(&session.namespace, vec![want], once((part.blocks, false)), Purpose::Turn).pop()?;
+        let original = timeout(MAX_PAUSE, arrival.wait()).await.ok()?.ok()?;
+        if !is_part(part, &original) {
             return Some(());
-        };
-        drop(lock);
-        let Some(kept) = self.fetch_and_copy(session, at + part.blocks, index, deadline).await else {
-            return (!self.holdings.store.disks().may_have_any(&[part]).await).then_some(());
-        };
-        let Some((kept, chunk)) = kept else { return Some(()) };
-        // The drives have the part, so they get the copy before it is listed.
-        let (store, stamp) =
-            (&self.holdings.store, self.holdings.with_copy(session, SessionCopy::last_reply)?);
-        let _kept = store.memory().refer(&Arc::new(session.clone()), kept, Class::Unwritten);
-        store.memory().admit(&chunk);
-        let reference = Reference { session: session.clone(), stamp, position: at };
-        store.disks().secure_copy(kept, Some(reference), Instant::now() + ATTEMPT_TIME).await;
+        }
+        let until = Instant::now() + STEP_TIME;
+        let need = Need::of_call(Some(session), until);
+        let copying = memory.copy_front(&original, part.blocks as usize, &session.namespace, need);
+        let chunk = timeout_at(until, copying).await.ok()?.ok()?;
+        let copy = chunk.whole().replacing(part);
+        let _kept = memory.refer(&Arc::new(session.clone()), copy, Class::Unwritten);
+        memory.admit(&chunk);
+        drop((original, chunk));
+        // The original is erased once it is not listed, so the copy must be on the drives before.
+        timeout(MAX_PAUSE, store.disks().secure(copy, reference)).await.ok().filter(|is_there| *is_there)?;
 
-        let deadline = Instant::now() + ATTEMPT_TIME;
+        let deadline = Instant::now() + STEP_TIME;
         let lock = self.lock(session, deadline).await.ok()?;
-        let op = self.holdings.with_copy(session, |copy| {
-            let rest = copy.chunks().get(index + 1..).filter(|_| find(copy) == Some(place))?;
-            // Other copies take this for a truncate, and a former home may have the only bytes of what follows.
-            let is_safe =
-                !copy.owes_settlement() || rest.iter().all(|it| it.chunk.stripe.is_some() || is_resident(it));
-            let (epoch, chunks) =
-                (copy.handle().epoch, [kept].into_iter().chain(rest.iter().map(|it| it.chunk)));
-            is_safe.then(|| SessionOp::Append {
-                epoch,
-                at,
-                truncate: true,
-                chunks: chunks.collect(),
-                only_cuts: true,
-            })
-        })??;
-        let (reply, _) = self.commit(lock, op, Vec::new(), deadline).await.ok()?;
-        (reply.verdict == Verdict::Applied).then_some(())
-    }
-
-    /// A copy of what the first `blocks` of `session` use of its chunk at `index`, unless they use all of that.
-    ///
-    /// It is `None` for want of the bytes or of room.
-    async fn fetch_and_copy(
-        &self,
-        session: &SessionId,
-        blocks: u32,
-        index: usize,
-        deadline: Instant,
-    ) -> Option<Option<(ChunkRef, Chunk)>> {
-        // One that has rotted here is fetched anew.
-        for _ in 0..2 {
-            let gathered =
-                self.holdings.fetch(session, blocks, |it, _| it == index, Purpose::Turn, Tiers::All);
-            let fetched = gathered.wait_for_any(session, halfway_to(deadline)).await.ok()?;
-            let (part, chunk) = fetched.chunks.first()?;
-            let kept = self.copy_part(session, *part, chunk, deadline).await;
-            if kept.is_some() || !chunk.is_damaged() {
-                return (kept.is_some() || !is_part(*part, chunk)).then_some(kept);
-            }
-        }
-        None
-    }
-
-    /// A chunk with only the blocks that `part` uses, if it uses some of one that is meant for the drives.
-    pub(super) async fn copy_part(
-        &self,
-        session: &SessionId,
-        part: ChunkRef,
-        chunk: &Chunk,
-        deadline: Instant,
-    ) -> Option<(ChunkRef, Chunk)> {
-        if !is_part(part, chunk) {
-            return None;
-        }
-        let (memory, until) = (self.holdings.store.memory(), halfway_to(deadline));
-        let copy = memory.copy_front(
-            chunk,
-            part.blocks as usize,
-            &session.namespace,
-            Need::of_call(Some(session), until),
-        );
-        let copy = timeout_at(until, copy).await.ok()?.ok()?;
-        // All copies of these blocks choose the same drives, and so share the fragments.
-        Some((ChunkRef { stripe: part.stripe, ..copy.whole() }, copy))
+        let op = SessionOp::Replace(Box::new(Replacement { epoch, index, part: part.id, copy }));
+        let is_applied =
+            self.commit(lock, op, Vec::new(), deadline).await.ok()?.0.verdict == Verdict::Applied;
+        // The copy here may have missed the notice of another's replacement.
+        self.doubt((!is_applied).then_some(session));
+        is_applied.then_some(())
     }
 }
 
-/// Whether `part` uses only some of a chunk that is meant for the drives.
-fn is_part(part: ChunkRef, chunk: &Chunk) -> bool {
+fn place_at_home(session: &SessionId, copy: &SessionCopy<Cached>, chunk: ChunkId) -> Option<Place> {
+    let chunks = (copy.role() == Role::Home).then(|| Vec::from_iter(copy.prefix(u32::MAX)))?;
+    let (index, chunk, reference) = find(session, copy.last_reply(), &chunks, chunk)?;
+    let want = want(copy, chunk, reference.position, Tiers::All);
+    Some(Place { epoch: copy.handle().epoch, index, want, reference })
+}
+
+/// The place in `chunks` that uses the least of `id`.
+fn find(
+    session: &SessionId,
+    stamp: Stamp,
+    chunks: &[ChunkRef],
+    id: ChunkId,
+) -> Option<(u32, ChunkRef, Reference)> {
+    let places = (0..).zip(Reference::to_each(session, stamp, 0, chunks));
+    let uses = places.filter(|(_, (chunk, _))| chunk.id == id && chunk.stripe.is_some());
+    uses.map(|(index, (chunk, reference))| (index, chunk, reference)).min_by_key(|(_, chunk, _)| chunk.blocks)
+}
+
+/// Whether `listed` uses only some of `chunk`.
+fn is_part(listed: ChunkRef, chunk: &Chunk) -> bool {
     // One that was listed under false versions may have a namesake of another size.
-    part.stripe.is_some() && (part.blocks as usize) < chunk.len() && part.bytes == chunk.bytes()
-}
-
-/// The rest of the time is for the commit.
-fn halfway_to(deadline: Instant) -> Instant {
-    let now = Instant::now();
-    now + deadline.saturating_duration_since(now) / 2
+    (listed.blocks as usize) < chunk.len() && listed.bytes == chunk.bytes()
 }

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use tensorkeel_core::engine::{Fork, Handle};
 use tensorkeel_core::{ChunkRef, Error, Result, SessionId};
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::disk::Reference;
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use tokio::time::Instant;
 
@@ -32,7 +31,7 @@ impl Sessions {
             let gathered = self.holdings.gather(&parent, blocks, Purpose::Turn);
             Ok((gathered.wait(&parent, blocks, deadline).await?, blocks))
         };
-        let (mut prefix, blocks) = self.following_sources(&parent, deadline, attempt).await?;
+        let (prefix, blocks) = self.following_sources(&parent, deadline, attempt).await?;
         if prefix.blocks < blocks {
             return Err(Error::Miss(format!(
                 "only {} of {blocks} blocks of {parent} can be had",
@@ -42,21 +41,10 @@ impl Sessions {
         if wanted.is_some_and(|wanted| !versions(prefix.chunks.iter().cloned()).eq(wanted)) {
             return Err(Error::Miss(format!("{parent} has other versions now")));
         }
-        let mut copy = None;
-        if let Some(last) = prefix.chunks.last_mut()
-            && let Some(kept) = Box::pin(self.copy_part(&parent, last.0, &last.1, deadline)).await
-        {
-            (copy, *last) = (Some(kept.0), kept);
-        }
         let child = SessionId { name: child, namespace: parent.namespace };
-        let (reply, lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
+        let (reply, _lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
         let handle = self.opened(&child, &reply, Purpose::Turn, deadline)?;
-        prefix.chunks.iter().for_each(|(part, chunk)| self.parts.check(&child, *part, chunk));
-        drop((lock, prefix));
-        if let Some(copy) = copy {
-            let reference = Reference { session: child, stamp: reply.as_of, position: blocks - copy.blocks };
-            Box::pin(self.holdings.store.disks().secure_copy(copy, Some(reference), deadline)).await;
-        }
+        prefix.chunks.iter().for_each(|(part, chunk)| self.replace_if_part(&child, *part, Some(chunk)));
         Ok(handle)
     }
 

@@ -165,11 +165,6 @@ impl Holdings {
     fn tell_disks(&self, session: &SessionId, op: &SessionOp, stamp: Stamp, brought: usize) {
         let disks = self.store.disks();
         match op {
-            // A part has been replaced, and the blocks are the same.
-            SessionOp::Append { at, chunks: listed, .. } if brought == 0 && !listed.is_empty() => {
-                disks.cut(session, stamp, *at);
-                disks.inherited(session, stamp, *at, listed);
-            }
             SessionOp::Append { at, chunks: listed, .. } => {
                 disks.appended(session, stamp, *at, listed);
                 self.extended(session);

@@ -141,7 +141,7 @@ impl Sessions {
         spawn_local(this.clone().review_copies());
         spawn_local(this.clone().link_later());
         spawn_local(this.clone().sweep_attachments());
-        spawn_local(this.clone().replace_parts());
+        spawn_local(this.clone().find_parts());
         this
     }
 

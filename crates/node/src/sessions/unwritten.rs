@@ -33,17 +33,15 @@ impl Sessions {
     }
 
     /// Returns whether some of its chunks are still on their way here.
-    fn backfill(&self, session: &SessionId) -> bool {
+    fn backfill(self: &Rc<Self>, session: &SessionId) -> bool {
         let (store, mut unconfirmed) = (&self.holdings.store, Vec::new());
         let is_fetching = self.holdings.with_copy(session, |copy| {
             let (mut position, stamp) = (0, copy.last_reply());
             for held in copy.chunks() {
-                if let Some(chunk) = resident(held).filter(|_| held.chunk.stripe.is_some()) {
-                    self.parts.check(session, held.chunk, &chunk);
-                    if held.bytes.as_ref().is_some_and(Cached::take_unconfirmed) {
-                        unconfirmed
-                            .push((held.chunk, Reference { session: session.clone(), stamp, position }));
-                    }
+                let chunk = resident(held).filter(|_| held.chunk.stripe.is_some());
+                self.replace_if_part(session, held.chunk, chunk.as_ref());
+                if chunk.is_some() && held.bytes.as_ref().is_some_and(Cached::take_unconfirmed) {
+                    unconfirmed.push((held.chunk, Reference { session: session.clone(), stamp, position }));
                 }
                 position += held.chunk.blocks;
             }

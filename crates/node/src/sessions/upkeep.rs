@@ -82,6 +82,7 @@ impl Sessions {
     pub(super) fn hear(self: &Rc<Self>, news: &News) {
         match news {
             News::Members | News::Silence => {}
+            News::Notice(notice) if notice.change == Change::Replaced => self.doubt([&notice.session]),
             News::Notice(notice) => {
                 self.holdings.copies.borrow_mut().notified(notice);
                 let left = if let Change::Away { blocks, .. } = notice.change { blocks } else { 0 };

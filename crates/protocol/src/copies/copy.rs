@@ -7,7 +7,7 @@ use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkRef, NodeId, Stamp};
 
 use crate::lists::make_room;
-use crate::state::{AttachedTo, Holder, Session, Usage, prefix};
+use crate::state::{AttachedTo, Holder, Replacement, Session, Usage, prefix};
 use crate::{Safeguard, Time};
 
 /// The blocks that a node lists for a session, and the bytes that it has of them.
@@ -308,7 +308,7 @@ impl<B> SessionCopy<B> {
     pub(super) fn adopt(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
         let common = self.common_chunks(session);
         self.chunks.truncate(common);
-        self.chunks.iter_mut().zip(&session.chunks).for_each(|(held, chunk)| held.chunk = *chunk);
+        self.chunks.iter_mut().zip(&session.chunks).for_each(|(held, chunk)| held.list(*chunk));
         make_room(&mut self.chunks, session.chunks.len() - common);
         self.chunks.extend(session.chunks[common..].iter().map(|&chunk| Held { chunk, bytes: None }));
         self.len = session.len;
@@ -326,7 +326,21 @@ impl<B> SessionCopy<B> {
     pub(super) fn reconcile(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
         let common = self.chunks.iter().zip(&session.chunks).take(self.common_chunks(session));
         self.truncate(common.map(|(held, chunk)| held.chunk.blocks.min(chunk.blocks)).sum());
+        for (held, chunk) in
+            self.chunks.iter_mut().zip(&session.chunks).filter(|(held, it)| held.chunk.id != it.id)
+        {
+            held.list(chunk.front(held.chunk.blocks));
+        }
         self.learn_standing(now, me, as_of, session);
+    }
+
+    /// A replacement that this node has asked for was applied `as_of` then.
+    pub(super) fn replace(&mut self, as_of: Stamp, replacement: &Replacement, bytes: Option<B>) {
+        let &Replacement { index, part, copy, .. } = replacement;
+        let is_part = |held: &&mut Held<B>| (held.chunk.id, held.chunk.blocks) == (part, copy.blocks);
+        if let Some(held) = self.chunks.get_mut(index as usize).filter(is_part) {
+            (*held, self.last_reply) = (Held { chunk: copy, bytes }, as_of);
+        }
     }
 
     pub(super) fn append(&mut self, now: Time, epoch: Stamp, at: u32, chunks: &[ChunkRef], bytes: Vec<B>) {
@@ -417,12 +431,14 @@ impl<B> SessionCopy<B> {
         self.owes_hint |= self.role == Role::Home && is_in_memory_only;
     }
 
-    /// How many of its first chunks `session` has at the same positions. The last may be of another length there.
+    /// How many of its first chunks `session` has at the same positions, or has replaced. The last may be of another length there.
     fn common_chunks(&self, session: &Session) -> usize {
-        let same =
-            self.chunks.iter().zip(&session.chunks).take_while(|(held, chunk)| held.chunk == **chunk).count();
+        let is_same = |(held, chunk): &(&Held<B>, &ChunkRef)| {
+            held.chunk.blocks == chunk.blocks && held.chunk.shares_original_with(**chunk)
+        };
+        let same = self.chunks.iter().zip(&session.chunks).take_while(is_same).count();
         let next = self.chunks.get(same).zip(session.chunks.get(same));
-        same + usize::from(next.is_some_and(|(held, chunk)| held.chunk.id == chunk.id))
+        same + usize::from(next.is_some_and(|(held, chunk)| held.chunk.shares_original_with(*chunk)))
     }
 
     fn truncate(&mut self, len: u32) {
@@ -437,6 +453,13 @@ impl<B> SessionCopy<B> {
         self.len = self.len.min(len);
         self.inherited = self.inherited.min(len);
         self.sources.iter_mut().for_each(|holder| holder.blocks = holder.blocks.min(len));
+    }
+}
+
+impl<B> Held<B> {
+    fn list(&mut self, chunk: ChunkRef) {
+        self.bytes.take_if(|_| self.chunk.id != chunk.id);
+        self.chunk = chunk;
     }
 }
 

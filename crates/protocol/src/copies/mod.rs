@@ -67,6 +67,9 @@ impl<B> Copies<B> {
                     copy.repeat(*epoch, *at, chunks, bytes);
                 });
             }
+            (SessionOp::Replace(replacement), Verdict::Applied, _) => {
+                self.edit(id, |copy| copy.replace(reply.as_of, replacement, bytes.into_iter().next()));
+            }
             (SessionOp::Settle(epoch), Verdict::Applied, _) => {
                 self.edit(id, |copy| copy.others_needed &= copy.handle().epoch != *epoch);
             }
@@ -110,6 +113,7 @@ impl<B> Copies<B> {
             return;
         }
         match notice.change {
+            Change::Replaced => {}
             Change::Freed => self.remove(&notice.session),
             Change::Away { blocks, needed } => {
                 _ = self.edit(&notice.session, |copy| copy.demote(notice.as_of, blocks, needed))

@@ -289,7 +289,7 @@ impl World {
         let at = inherited.len() as u32;
         self.commit(&id, SessionOp::Create(inherited));
         let epoch = self.record(&id).unwrap().epoch;
-        self.commit(&id, SessionOp::Append { epoch, at, truncate: false, chunks, only_cuts: false });
+        self.commit(&id, SessionOp::Append { epoch, at, truncate: false, chunks });
         self.memory.insert(own.id);
         self.touch(&id);
         id

@@ -21,7 +21,6 @@ pub struct Appending {
     at: u32,
     end: u32,
     truncate: bool,
-    only_cuts: bool,
     frozen_since: Option<Time>,
 }
 
@@ -44,13 +43,7 @@ impl Appending {
     /// Puts `blocks` blocks at `at`. `handle` has the length that the session has on this node.
     pub fn new(handle: Handle, at: u32, blocks: u32, truncate: bool) -> Self {
         let end = at.saturating_add(blocks);
-        Self { epoch: handle.epoch, len: handle.len, at, end, truncate, only_cuts: false, frozen_since: None }
-    }
-
-    /// Says whether its blocks are only a copy of what a truncate keeps of a chunk.
-    #[must_use]
-    pub fn only_cutting(self, only_cuts: bool) -> Self {
-        Self { only_cuts, ..self }
+        Self { epoch: handle.epoch, len: handle.len, at, end, truncate, frozen_since: None }
     }
 
     /// The position of the first new block.
@@ -60,13 +53,7 @@ impl Appending {
 
     /// The request to send, given the chunks of the new blocks.
     pub fn op(&self, chunks: Vec<ChunkRef>) -> SessionOp {
-        SessionOp::Append {
-            epoch: self.epoch,
-            at: self.at,
-            truncate: self.truncate,
-            chunks,
-            only_cuts: self.only_cuts,
-        }
+        SessionOp::Append { epoch: self.epoch, at: self.at, truncate: self.truncate, chunks }
     }
 
     /// Notes that the move which is holding it off has done so to earlier appends from this time on.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
 use super::{Ending, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
 
@@ -87,8 +87,6 @@ pub enum SessionOp {
         truncate: bool,
         /// The sender holds these.
         chunks: Vec<ChunkRef>,
-        /// They are only a copy of blocks that a truncate keeps, so finding them there shows no repeat.
-        only_cuts: bool,
     },
     /// Lists it.
     Read {
@@ -126,6 +124,21 @@ pub enum SessionOp {
     Bind(KeyId, Stamp),
     /// Changes nothing, and lists nothing. It is applied if the session that stood at this position still does.
     Stands(Stamp),
+    /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
+    Replace(Box<Replacement>),
+}
+
+/// See [`SessionOp::Replace`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replacement {
+    /// The epoch in which the part was seen. A later home may be fetching it.
+    pub epoch: Stamp,
+    /// Its place among the session's chunks.
+    pub index: u32,
+    /// The chunk of which it is a part.
+    pub part: ChunkId,
+    /// It has exactly the blocks that the part uses.
+    pub copy: ChunkRef,
 }
 
 impl SessionOp {
@@ -133,6 +146,7 @@ impl SessionOp {
     pub fn chunks(&self) -> &[ChunkRef] {
         match self {
             Self::Create(chunks) | Self::CreateAttached(chunks, _) | Self::Append { chunks, .. } => chunks,
+            Self::Replace(replacement) => std::slice::from_ref(&replacement.copy),
             _ => &[],
         }
     }
@@ -159,6 +173,7 @@ impl SessionOp {
             Self::Append { .. } => verdict == Verdict::Frozen,
             Self::Expire(_)
             | Self::Settle(_)
+            | Self::Replace(_)
             | Self::AbortMove(_)
             | Self::FreeAttached(..)
             | Self::Stands(_) => false,
@@ -230,6 +245,8 @@ pub struct Notice {
 pub enum Change {
     /// The session was freed.
     Freed,
+    /// Another node has [replaced](SessionOp::Replace) one of its chunks. Only the home is told, and asks for the list.
+    Replaced,
     /// The session lives elsewhere.
     Away {
         /// How many of the copy's blocks it still has.

@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
 pub use attachment::{AttachedTo, Ending, PutFor, ended_until};
-pub use command::{Branching, Change, Command, Entry, Notice, Reply, RequestId, SessionOp, Verdict};
+pub use command::{
+    Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, SessionOp, Verdict,
+};
 pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;

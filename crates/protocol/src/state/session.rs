@@ -144,6 +144,6 @@ pub fn prefix(chunks: impl IntoIterator<Item = ChunkRef>, mut blocks: u32) -> im
     chunks.into_iter().map_while(move |chunk| {
         let taken = chunk.blocks.min(blocks);
         blocks -= taken;
-        (taken > 0).then_some(ChunkRef { blocks: taken, ..chunk })
+        (taken > 0).then_some(chunk.front(taken))
     })
 }

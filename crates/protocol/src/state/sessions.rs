@@ -8,7 +8,8 @@ use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
 use super::shared_map::SharedMap;
 use super::{
-    AttachedTo, Change, Holder, Move, Notice, Origin, Session, SessionOp, ShardTime, Usage, Verdict, prefix,
+    AttachedTo, Change, Holder, Move, Notice, Origin, Replacement, Session, SessionOp, ShardTime, Usage,
+    Verdict, prefix,
 };
 use crate::Safeguard;
 use crate::lists::make_room;
@@ -161,10 +162,8 @@ impl Edit<'_> {
                 }
             }
             SessionOp::Stands(at) if session.incarnation <= *at => {}
-            SessionOp::Append { epoch, only_cuts: true, .. } if !is_home_in(epoch) => {
-                return Verdict::Superseded;
-            }
-            SessionOp::Append { epoch, at, truncate, chunks, .. } => {
+            SessionOp::Replace(replacement) => return self.replace(replacement),
+            SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
                 return self.append(is_home, *at, *truncate, chunks);
             }
@@ -223,6 +222,22 @@ impl Edit<'_> {
         make_room(&mut self.session.chunks, chunks.len());
         self.session.chunks.extend_from_slice(chunks);
         self.session.len = end;
+        Verdict::Applied
+    }
+
+    fn replace(&mut self, &Replacement { epoch, index, part, copy }: &Replacement) -> Verdict {
+        let (session, from) = (&mut *self.session, self.from);
+        // The owner comes only to an idle record, whose move may never end.
+        if session.epoch != epoch || from == session.home && session.moving.is_some_and(|it| it.frozen) {
+            return Verdict::Superseded;
+        }
+        match session.chunks.get_mut(index as usize) {
+            Some(listed) if (listed.id, listed.blocks) == (part, copy.blocks) => *listed = copy,
+            _ => return Verdict::Conflict,
+        }
+        if from != session.home {
+            (self.notify)(session.home, Change::Replaced);
+        }
         Verdict::Applied
     }
 

@@ -53,8 +53,7 @@ fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() 
 #[test]
 fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_that_comes_later() {
     let (mut shard, epoch) = Shard::with_session(&[]);
-    let append =
-        |at, chunk| SessionOp::Append { only_cuts: false, epoch, at, truncate: false, chunks: vec![chunk] };
+    let append = |at, chunk| SessionOp::Append { epoch, at, truncate: false, chunks: vec![chunk] };
 
     shard.ask(A, 2, append(0, chunk(1, 1)));
     assert_eq!(shard.apply(A, 2, Command::Cancel(None)).verdict, Verdict::Applied);
@@ -90,7 +89,7 @@ fn a_former_life_never_displaces_a_later_one_from_the_holders() {
 #[test]
 fn a_truncate_may_end_inside_a_chunk_but_no_append_may_leave_a_gap_or_overflow() {
     let (mut shard, epoch) = Shard::with_session(&[chunk(1, 3), chunk(2, 3)]);
-    let replace = |at, chunks| SessionOp::Append { only_cuts: false, epoch, at, truncate: true, chunks };
+    let replace = |at, chunks| SessionOp::Append { epoch, at, truncate: true, chunks };
 
     assert_eq!(shard.ask(A, 2, replace(7, vec![])).verdict, Verdict::Conflict);
     assert_eq!(shard.ask(A, 3, replace(6, vec![chunk(3, u32::MAX)])).verdict, Verdict::Conflict);
@@ -100,19 +99,33 @@ fn a_truncate_may_end_inside_a_chunk_but_no_append_may_leave_a_gap_or_overflow()
 }
 
 #[test]
+fn only_the_part_that_was_seen_is_replaced_and_that_is_no_truncate() {
+    let part = chunk(1, 3).front(2);
+    let (mut shard, epoch) = Shard::with_session(&[part, chunk(2, 3)]);
+    let seen = Replacement { epoch, index: 0, part: part.id, copy: chunk(3, 2).replacing(part) };
+    let others = [
+        Replacement { epoch: Stamp::default(), ..seen },
+        Replacement { index: 1, ..seen },
+        Replacement { index: 2, ..seen },
+        Replacement { copy: chunk(3, 1), ..seen },
+    ];
+    for (id, other) in (1..).zip(others) {
+        assert_ne!(shard.ask(B, id, SessionOp::Replace(other.into())).verdict, Verdict::Applied);
+    }
+
+    assert_eq!(shard.ask(B, 9, SessionOp::Replace(seen.into())).verdict, Verdict::Applied);
+
+    let session = shard.ask(B, 10, SessionOp::Read { hold: false }).session.unwrap();
+    assert_eq!(session.chunks, [chunk(3, 2), chunk(2, 3)]);
+    assert_eq!((session.truncated_in, shard.notified), (Stamp::default(), vec![A]));
+}
+
+#[test]
 fn the_length_that_a_truncating_epoch_left_is_kept_while_later_ones_append() {
     let (mut shard, epoch) = Shard::with_session(&[chunk(1, 6)]);
-    shard.ask(
-        A,
-        2,
-        SessionOp::Append { only_cuts: false, epoch, at: 2, truncate: true, chunks: vec![chunk(2, 1)] },
-    );
+    shard.ask(A, 2, SessionOp::Append { epoch, at: 2, truncate: true, chunks: vec![chunk(2, 1)] });
     let epoch = shard.ask(B, 1, SessionOp::Open).session.unwrap().epoch;
-    shard.ask(
-        B,
-        2,
-        SessionOp::Append { only_cuts: false, epoch, at: 3, truncate: false, chunks: vec![chunk(3, 4)] },
-    );
+    shard.ask(B, 2, SessionOp::Append { epoch, at: 3, truncate: false, chunks: vec![chunk(3, 4)] });
 
     let session = shard.ask(A, 3, SessionOp::Open).session.unwrap();
 
@@ -145,13 +158,8 @@ fn chunk(number: u8, blocks: u32) -> ChunkRef {
 fn a_full_shard_refuses_to_grow_and_never_to_shrink() {
     let (mut shard, epoch) = Shard::with_session(&vec![chunk(1, 1); MAX_ENTRIES - 1]);
     let end = MAX_ENTRIES as u32 - 1;
-    let append = |at, chunks: &[ChunkRef]| SessionOp::Append {
-        only_cuts: false,
-        epoch,
-        at,
-        truncate: true,
-        chunks: chunks.into(),
-    };
+    let append =
+        |at, chunks: &[ChunkRef]| SessionOp::Append { epoch, at, truncate: true, chunks: chunks.into() };
     let (namespace, two) = (session().namespace, [chunk(2, 1), chunk(3, 1)]);
     let key = KeyId::of(&namespace, b"key");
     let open =

@@ -71,8 +71,6 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
 const FLUSH_TIME: Duration = Duration::from_secs(20);
-/// A truncate or a fork waits no longer for its copy to be written.
-const COPY_TIME: Duration = Duration::from_secs(1);
 const CLOSE_TIME: Duration = Duration::from_secs(2);
 
 /// This node's part in the disk tier.
@@ -196,28 +194,29 @@ impl Disks {
         self.backfill.push(session, chunks);
     }
 
-    /// Whether `copy` is to be written. It takes the place of blocks that are on the drives, so it counts as continuing those.
-    pub(crate) fn admit_copy(&self, copy: &ChunkRef) -> bool {
-        self.writer.admit(copy.bytes.into(), Some(true))
-    }
-
-    /// Holds up the call that has just listed `copy` in place of blocks on the drives, until it is there too.
+    /// Writes `copy`, which is in memory, unless the drives have it. Returns whether they then do.
     ///
-    /// A fork gives its `reference`, since nothing is being written for it yet.
-    pub(crate) async fn secure_copy(&self, copy: ChunkRef, reference: Option<Reference>, deadline: Instant) {
-        let written = async {
-            let is_queued = || self.writer.is_queued(copy.id);
-            if let Some(reference) = reference
-                && !is_queued()
-                && !self.lacking(&[copy]).await.is_empty()
-                && !is_queued()
-                && self.admit_copy(&copy)
-            {
-                self.writer.push(vec![(copy, reference)]);
-            }
-            self.writer.hurry(copy.id).await;
+    /// It takes the place of blocks that are on the drives, so it counts as continuing those.
+    pub(crate) async fn secure(&self, copy: ChunkRef, reference: Reference) -> bool {
+        // No record lists it yet, so one that is there already might be about to be erased.
+        let scope = || Scope::Claiming(Claim::of(RecordKey::of(&reference.session)));
+        let is_there = async || {
+            self.writer.until(|| !self.writer.is_queued(copy.id)).await;
+            self.locator
+                .find(&[copy], Goal::Whole, scope())
+                .await
+                .locations
+                .iter()
+                .all(Locations::is_readable)
         };
-        drop(timeout(COPY_TIME.min(deadline.saturating_duration_since(Instant::now()) / 2), written).await);
+        if is_there().await {
+            return true;
+        }
+        if !self.writer.is_queued(copy.id) && self.writer.admit(copy.bytes.into(), Some(true)) {
+            self.writer.push(vec![(copy, reference.clone())]);
+        }
+        self.writer.hurry(copy.id).await;
+        is_there().await
     }
 
     /// `session` has been pinned, and lists `chunks`. Their holders would otherwise hear of that only with their next marks.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{
-    ChunkId, ChunkRef, ConfigId, Digest, KeyHash, KeyId, Name, Namespace, NodeId, NodeKey, SessionId,
+    ChunkId, ChunkRef, ConfigId, Cut, Digest, KeyHash, KeyId, Name, Namespace, NodeId, NodeKey, SessionId,
     ShardConfig, ShardId, Slot, Stamp, Stripe, Token,
 };
 use tensorkeel_stored::Unreadable;
@@ -178,7 +178,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         origin,
         used,
     } = *session;
-    for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in } in chunks {
+    for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in, cut } in chunks {
         writer.add_stripe(stripe.map_or(0, |stripe| stripe.0.get()));
         let columns = &mut writer.part.chunks;
         columns.ids.extend_from_slice(&id.0.0);
@@ -186,6 +186,10 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         columns.blocks.push(blocks);
         columns.bytes.push(bytes);
         columns.claimed_in.push(claimed_in.map_or(0, NonZeroU32::get));
+        if cut != Cut::default() {
+            columns.cuts.resize(columns.blocks.len() - 1, 0);
+            columns.cuts.push(cut.0);
+        }
     }
     let (is_pinned, lifetime) = match retention {
         Retention::Evictable => (false, None),
@@ -289,10 +293,13 @@ fn load_attachment(to: stored::AttachedTo, namespaces: &[Namespace]) -> Result<A
 }
 
 fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item = ChunkRef>> {
-    let stored::Chunks { ids, first_keys, blocks, bytes, stripe_changes, claimed_in } = columns;
+    let stored::Chunks { ids, first_keys, blocks, bytes, stripe_changes, claimed_in, cuts } = columns;
     let ((ids, rest), mut stripe) = (ids.as_chunks(), 0);
     let lens = [first_keys.len(), blocks.len(), bytes.len(), stripe_changes.len(), claimed_in.len()];
-    check(rest.is_empty() && lens == [ids.len(); _], "the columns of chunks differ in length")?;
+    check(
+        rest.is_empty() && lens == [ids.len(); _] && cuts.len() <= ids.len(),
+        "the columns of chunks differ in length",
+    )?;
     Ok(ids.iter().enumerate().map(move |(at, id)| {
         stripe ^= stripe_changes[at];
         ChunkRef {
@@ -302,6 +309,7 @@ fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item =
             first_key: KeyHash::from_bits(first_keys[at]),
             stripe: NonZeroU32::new(stripe).map(Stripe),
             claimed_in: NonZeroU32::new(claimed_in[at]),
+            cut: Cut(cuts.get(at).copied().unwrap_or(0)),
         }
     }))
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tensorkeel_client::Retention;
 
@@ -250,16 +250,11 @@ async fn what_a_truncate_or_a_fork_keeps_of_a_chunk_outlasts_its_home_at_once() 
         parent.append(blocks(0..16, 4096)).await?;
         written(&cluster, 0).await?;
 
-        let began = Instant::now();
         match name {
             "parent" => parent.truncate(10).await?,
             _ => _ = cluster.caches[0].fork("parent", name, Some(10)).await?,
         }
 
-        // The call waits no longer for drives that are slow.
-        if began.elapsed() >= Duration::from_secs(1) {
-            continue;
-        }
         cluster.kill(0).await?;
         eventually("it is read", async || Ok(read(&cluster, 1, name).await? == Vec::from_iter(0..10)))
             .await?;

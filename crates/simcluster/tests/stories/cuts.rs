@@ -1,0 +1,126 @@
+//! Truncates and forks that end inside a chunk on the drives.
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use tensorkeel_client::Session;
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, key, story};
+
+/// Each has two blocks that stay and fourteen that are cut off, on the drives.
+const SESSIONS: [(&str, u64); 2] = [("truncated", 0), ("parent", 100)];
+
+async fn written() -> Result<(Sim, Session)> {
+    let sim = Sim::start(Shape::with_drives(5)).await;
+    for (name, first) in SESSIONS {
+        sim.cache(0).open(name).await?.append(blocks(first..first + 16)).await?;
+    }
+    sim.rest(5).await;
+    let truncated = sim.cache(0).open("truncated").await?;
+    Ok((sim, truncated))
+}
+
+async fn cut(sim: &Sim, truncated: &Session) -> Result<()> {
+    truncated.replace_from(2, blocks(200..204)).await?;
+    sim.cache(0).fork("parent", "child", Some(2)).await?;
+    Ok(sim.cache(0).free("parent").await?)
+}
+
+fn check_erased(sim: &Sim) -> Result<()> {
+    for host in sim.running() {
+        let left = sim.blocks_on_drives(host)?;
+        let is_cut_off = |number: &u64| SESSIONS.iter().any(|(_, it)| (it + 2..it + 16).contains(number));
+        ensure!(!left.iter().any(is_cut_off), "host-{host} has {left:?}");
+    }
+    Ok(())
+}
+
+async fn lens(sim: &Sim, host: usize) -> Result<[u32; 2]> {
+    let cache = sim.cache(host);
+    sim.eventually(async || Ok([cache.read("truncated").await?.len(), cache.read("child").await?.len()]))
+        .await
+}
+
+#[test]
+fn what_a_cut_keeps_outlasts_its_home_although_no_drive_has_taken_a_write_since() {
+    story(async || {
+        let (sim, truncated) = written().await?;
+        (0..5).for_each(|host| sim.set_all_drives(host, Some(DriveFault::Hung)));
+        // These take all the batches that may be under way.
+        for first in (1000..1500).step_by(64) {
+            sim.cache(0).open("other").await?.append(blocks(first..first + 64)).await?;
+        }
+
+        cut(&sim, &truncated).await?;
+        sim.lose_power(0);
+        (1..5).for_each(|host| sim.set_all_drives(host, None));
+        sim.rest(5).await;
+
+        assert_eq!(lens(&sim, 1).await?, [2, 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn blocks_that_are_cut_off_leave_the_drives_although_their_home_has_ended_without_room() {
+    story(async || {
+        let (sim, truncated) = written().await?;
+        let (cache, mut _filled) = (sim.cache(0), None);
+        let (filler, _views) =
+            (cache.open("filler").await?, [truncated.resolve().await?, cache.read("parent").await?]);
+        for len in [1 << 20, 64 << 10, 4 << 10] {
+            while filler
+                .append(vec![(key(1000 + u64::from(filler.len())), vec![0; len].into())])
+                .await
+                .is_ok()
+            {
+                _filled = Some(filler.resolve().await?);
+            }
+        }
+
+        truncated.truncate(2).await?;
+        cache.fork("parent", "child", Some(2)).await?;
+        cache.free("parent").await?;
+        sim.restart(0);
+        sim.rest(120).await;
+
+        check_erased(&sim)?;
+        assert_eq!(lens(&sim, 1).await?, [2, 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn blocks_that_are_cut_off_just_before_the_cluster_stops_leave_the_drives_after_it() {
+    story(async || {
+        let (sim, truncated) = written().await?;
+        cut(&sim, &truncated).await?;
+
+        try_join_all((0..5).map(|host| sim.terminate(host))).await?;
+        (0..5).for_each(|host| sim.restart(host));
+        sim.rest(120).await;
+
+        check_erased(&sim)?;
+        assert_eq!(lens(&sim, 1).await?, [6, 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_home_that_was_paused_while_its_part_was_replaced_goes_on_with_its_handle() {
+    story(async || {
+        let (sim, truncated) = written().await?;
+        cut(&sim, &truncated).await?;
+
+        sim.pause(0);
+        sim.rest(60).await;
+        sim.resume(0);
+        sim.rest(120).await;
+
+        check_erased(&sim)?;
+        sim.flush_memory().await?;
+        assert_eq!(truncated.resolve().await?.len(), 6);
+        truncated.replace_from(1, blocks(300..302)).await?;
+        sim.rest(10).await;
+        assert_eq!(lens(&sim, 1).await?, [3, 2]);
+        Ok(())
+    });
+}
