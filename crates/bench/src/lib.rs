@@ -12,6 +12,7 @@ mod keys;
 mod meter;
 mod order;
 mod pace;
+mod ranks;
 mod record;
 mod replay;
 mod report;
@@ -148,7 +149,11 @@ impl Bench {
             threads.spawn(host, connecting);
             client
         };
-        let clients = try_join_all((0..trace.header.hosts).map(connect)).await?;
+        let clients = try_join_all(
+            (0..trace.header.hosts)
+                .map(|host| try_join_all((0..trace.header.ranks()).map(|_| connect(host)))),
+        )
+        .await?;
         let replay = Replay::new(
             Stage::new(trace, clients, threads, options.verify, options.fetch_limit)?,
             cluster,

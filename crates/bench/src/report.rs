@@ -28,6 +28,8 @@ pub struct Report {
     pub hosts: usize,
     /// The size of its blocks.
     pub block_bytes: usize,
+    /// How many ranks each engine had.
+    pub ranks: u32,
     /// How much was compared.
     pub verify: Verify,
     /// How long the timed part took.
@@ -159,6 +161,7 @@ impl Report {
             name: header.name.clone(),
             hosts: header.hosts,
             block_bytes: header.block_bytes,
+            ranks: header.ranks(),
             verify: observed.verify,
             seconds,
             waits: Waits::new(observed.turns, header, observed.half_time),

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tensorkeel_client::{Cache, Client, FetchLimit};
+use tensorkeel_client::{Client, FetchLimit};
 use tensorkeel_core::{Error, Name, Result};
 
 use crate::BenchError;
-use crate::contents::{Contents, NAMESPACE};
+use crate::contents::Contents;
+use crate::ranks::Cache;
 use crate::record::Recorder;
 use crate::router::Router;
 use crate::threads::Threads;
@@ -51,14 +52,14 @@ pub(crate) struct Retries<'a> {
 impl Stage {
     pub(crate) fn new(
         trace: Trace,
-        clients: Vec<Client>,
+        clients: Vec<Vec<Client>>,
         threads: Threads,
         verify: Verify,
         fetch_limit: Option<FetchLimit>,
     ) -> Result<Self, BenchError> {
-        let engine = |client: Client| {
-            let (cache, node) = (client.cache(NAMESPACE)?.with_fetch_limit(fetch_limit), client.node());
-            Ok(Engine { client, cache, node: node.into(), shared: SharedBlocks::default() })
+        let engine = |ranks: Vec<Client>| {
+            let (client, cache) = (ranks[0].clone(), Cache::new(&ranks)?.with_fetch_limit(fetch_limit));
+            Ok(Engine { node: client.node().into(), client, cache, shared: SharedBlocks::default() })
         };
         let contents = Arc::new(Contents::new(trace.header.block_bytes, trace.header.values()));
         Ok(Self {

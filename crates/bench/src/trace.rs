@@ -10,6 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use tensorkeel_core::BlockInfo;
+use tensorkeel_core::engine::Part;
 
 use crate::BenchError;
 use crate::contents::Values;
@@ -41,11 +42,16 @@ pub(crate) struct Header {
     /// So many blocks at the end of each append are state, which the next turn cuts off.
     state_blocks: Option<u32>,
     racks: Option<usize>,
+    ranks: Option<u32>,
 }
 
 impl Header {
     pub(crate) fn values(&self) -> Values {
         self.contents.unwrap_or_default()
+    }
+
+    pub(crate) fn ranks(&self) -> u32 {
+        self.ranks.unwrap_or(1)
     }
 
     pub(crate) fn has_state(&self) -> bool {
@@ -216,6 +222,10 @@ impl Reader {
             return Err("each rack must have a host".into());
         }
         BlockInfo::check_len(header.block_bytes).map_err(|error| error.to_string())?;
+        Part::new(0, header.ranks()).map_err(|error| error.to_string())?;
+        if !header.block_bytes.is_multiple_of(header.ranks() as usize) {
+            return Err("each rank must have an equal share of a block's bytes".into());
+        }
         let trace = Trace { header, setup: Vec::new(), timed: Vec::new(), sessions: Vec::new() };
         let (indexes, published, lengths, appearances, routes) = Default::default();
         Ok(Self { trace, indexes, published, lengths, appearances, routes })

@@ -13,12 +13,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use tensorkeel_client::{Blocks, Bytes, Shard};
+use smallvec::SmallVec;
+use tensorkeel_client::{Bytes, Shard};
 use tensorkeel_core::Version;
+use tensorkeel_core::engine::Part;
 use tokio::sync::oneshot;
 
 use crate::contents::{BytesSerial, Contents, KeySerial, mix};
 use crate::order::Loans;
+use crate::ranks::Blocks;
 
 const PAGE_BYTES: usize = 4096;
 const WORD_BYTES: usize = 8;
@@ -182,34 +185,50 @@ impl Checker {
 
 impl Findings {
     fn probe(&self, blocks: &Blocks, (position, expected): (u32, Expected), seed: u64) -> bool {
-        let got = blocks.get(position).expect("only blocks that are there are probed").data();
-        same_in_each_page(got, self.contents.bytes(expected.bytes), mix(seed ^ u64::from(position)))
+        blocks.parts().all(|(part, blocks)| {
+            let got = blocks.get(position).expect("only blocks that are there are probed").data();
+            same_in_each_page(got, self.bytes(part, expected), mix(seed ^ u64::from(position)))
+        })
     }
 
     fn audit(&self, answer: &Answer, expected: impl Iterator<Item = Expected>) {
         let seed: u64 = rand::random();
-        let mut items = (0..).zip(answer.blocks.iter().zip(expected));
-        let (mut batch, mut right) = (Vec::with_capacity(AUDIT_BATCH), 0);
+        let mut ranks =
+            SmallVec::<[_; 1]>::from_iter(answer.blocks.parts().map(|(part, it)| (part, it.iter())));
+        let mut items = (0..answer.blocks.len()).zip(expected);
+        let (mut batch, mut right) = (Vec::with_capacity(AUDIT_BATCH * ranks.len()), 0);
         loop {
             // Bytes are compared in a short loop of their own, in which the processor overlaps their cache misses.
-            for (position, (block, expected)) in items.by_ref().take(AUDIT_BATCH) {
+            for (position, expected) in items.by_ref().take(AUDIT_BATCH) {
                 let sampled = position < answer.known;
                 let derived = || (!sampled).then(|| self.contents.version(expected.key, expected.bytes));
-                let is_named_right = block.key() == self.contents.key(expected.key)
-                    && expected.version.or_else(derived).is_none_or(|version| block.version() == version);
+                let (key, version) = (self.contents.key(expected.key), expected.version.or_else(derived));
                 let sample = sampled.then(|| mix(seed ^ u64::from(position)));
-                batch.push((is_named_right, block.data(), self.contents.bytes(expected.bytes), sample));
+                for (part, blocks) in &mut ranks {
+                    let block = blocks.next().expect("every rank has these blocks");
+                    let is_named_right = block.key() == key && version.is_none_or(|it| block.version() == it);
+                    batch.push((is_named_right, block.data(), self.bytes(*part, expected), sample));
+                }
             }
             if batch.is_empty() {
                 break;
             }
-            for (is_named_right, got, bytes, sample) in batch.drain(..) {
-                let same = sample.map_or_else(|| got == bytes, |random| same_word(got, bytes, random));
-                right += usize::from(is_named_right & same);
+            for parts in batch.chunks(ranks.len()) {
+                right +=
+                    usize::from(parts.iter().fold(true, |all, &(is_named_right, got, bytes, sample)| {
+                        all & is_named_right
+                            & sample.map_or_else(|| got == bytes, |random| same_word(got, bytes, random))
+                    }));
             }
+            batch.clear();
         }
         let wrong = answer.blocks.len() as usize - right;
         self.count(wrong.saturating_sub(answer.counted as usize));
+    }
+
+    fn bytes(&self, part: Part, expected: Expected) -> &[u8] {
+        let bytes = self.contents.bytes(expected.bytes);
+        &bytes[part.within(bytes.len())]
     }
 
     fn count(&self, wrong: usize) -> u32 {

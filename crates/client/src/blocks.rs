@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{PinId, Request, Span, View};
+use tensorkeel_core::engine::{Part, PinId, Request, Span, View};
 use tensorkeel_core::{Error, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
 
@@ -24,16 +24,18 @@ pub struct Blocks(Arc<Pinned>);
 struct Pinned {
     connection: Arc<Connection>,
     namespace: Namespace,
+    /// What the caller sees of each block.
+    part: Part,
     view: View,
     /// For each span, the position just after it.
     ends: Vec<u32>,
     /// The views that it was joined from, if any. It then has no pin of its own.
-    parts: Vec<Blocks>,
+    sources: Vec<Blocks>,
 }
 
 impl Blocks {
-    pub(crate) fn new(connection: Arc<Connection>, namespace: Namespace, view: View) -> Self {
-        Self::of_parts(connection, namespace, view, Vec::new())
+    pub(crate) fn new(connection: Arc<Connection>, namespace: Namespace, part: Part, view: View) -> Self {
+        Self::of_sources(connection, namespace, part, view, Vec::new())
     }
 
     /// The first `len` of these blocks and then `rest`, unless the node has restarted between the two.
@@ -46,7 +48,13 @@ impl Blocks {
             false => missed += rest.len() + std::mem::take(&mut arriving),
         }
         let view = View { spans, missed, arriving, shed: rest.shed(), ..*view };
-        Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone(), rest.clone()])
+        Self::of_sources(
+            connection.clone(),
+            namespace.clone(),
+            self.0.part,
+            view,
+            vec![self.clone(), rest.clone()],
+        )
     }
 
     /// The first `len` of these blocks, with another account of what follows them.
@@ -60,7 +68,7 @@ impl Blocks {
             stale,
             ..*view
         };
-        Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone()])
+        Self::of_sources(connection.clone(), namespace.clone(), self.0.part, view, vec![self.clone()])
     }
 
     /// No blocks and no pin, with these missed.
@@ -75,7 +83,7 @@ impl Blocks {
             shed: false,
             ..self.0.view
         };
-        Self::new(self.0.connection.clone(), self.0.namespace.clone(), view)
+        Self::new(self.0.connection.clone(), self.0.namespace.clone(), self.0.part, view)
     }
 
     pub(crate) fn first_spans(&self, mut len: u32) -> Vec<Span> {
@@ -86,13 +94,19 @@ impl Blocks {
         }))
     }
 
-    fn of_parts(connection: Arc<Connection>, namespace: Namespace, view: View, parts: Vec<Self>) -> Self {
+    fn of_sources(
+        connection: Arc<Connection>,
+        namespace: Namespace,
+        part: Part,
+        view: View,
+        sources: Vec<Self>,
+    ) -> Self {
         let mut end = 0;
         let ends = view.spans.iter().map(|span| {
             end += span.blocks;
             end
         });
-        Self(Arc::new(Pinned { ends: ends.collect(), connection, namespace, view, parts }))
+        Self(Arc::new(Pinned { ends: ends.collect(), connection, namespace, part, view, sources }))
     }
 
     /// The pin, and the connection on which it means something.
@@ -139,7 +153,7 @@ impl Blocks {
         let index = ends.partition_point(|&end| end <= position);
         let span = *view.spans.get(index)?;
         let position = position - (ends[index] - span.blocks);
-        Some(Block(self.0.connection.mapping.block(span, position).expect(PINNED)))
+        Some(Block(self.0.connection.mapping.block(span, position).expect(PINNED), self.0.part))
     }
 
     /// The bytes of the block at `position`, without a copy. They hold the pin as a clone would.
@@ -149,9 +163,9 @@ impl Blocks {
 
     /// Every block, in order.
     pub fn iter(&self) -> impl Iterator<Item = Block<'_>> {
-        self.0.view.spans.iter().flat_map(|&span| {
+        self.0.view.spans.iter().flat_map(move |&span| {
             let blocks = self.0.connection.mapping.span(span).expect(PINNED);
-            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED)))
+            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self.0.part))
         })
     }
 
@@ -167,11 +181,11 @@ impl Blocks {
         let first_damaged = || loop {
             let position = next.fetch_add(1, Relaxed);
             let block = self.get(position)?;
-            if Version::of(&self.0.namespace, block.key(), block.data()) != block.version() {
+            if Version::of(&self.0.namespace, block.key(), block.whole()) != block.version() {
                 return Some(position);
             }
         };
-        let threads = threads_for(self.iter().map(|block| block.data().len()).sum(), self.len() as usize);
+        let threads = threads_for(self.iter().map(|block| block.whole().len()).sum(), self.len() as usize);
         let damaged = std::thread::scope(|scope| {
             let helpers: Vec<_> = (1..threads).map(|_| scope.spawn(first_damaged)).collect();
             let own = first_damaged();
@@ -189,9 +203,9 @@ impl Blocks {
     /// The request that has the node check the block at `position`.
     pub(crate) fn doubt(&self, position: u32) -> Request {
         let manifest = self.0.view.spans[self.0.ends.partition_point(|&end| end <= position)].manifest;
-        let has_it = |part: &&Self| part.0.view.spans.iter().any(|span| span.manifest == manifest);
+        let has_it = |source: &&Self| source.0.view.spans.iter().any(|span| span.manifest == manifest);
         let mut pinned = self;
-        while let Some(part) = pinned.0.parts.iter().find(has_it) {
+        while let Some(part) = pinned.0.sources.iter().find(has_it) {
             pinned = part;
         }
         Request::Verify(pinned.0.view.pin, manifest)
@@ -209,7 +223,7 @@ impl fmt::Debug for Blocks {
 
 impl Drop for Pinned {
     fn drop(&mut self) {
-        if self.parts.is_empty() {
+        if self.sources.is_empty() {
             self.connection.wire.release(&self.view);
         }
     }
@@ -225,7 +239,7 @@ impl AsRef<[u8]> for PinnedBlock {
 
 /// One of some [`Blocks`].
 #[derive(Clone, Copy)]
-pub struct Block<'a>(BlockView<'a>);
+pub struct Block<'a>(BlockView<'a>, Part);
 
 impl<'a> Block<'a> {
     /// The key under which it was stored.
@@ -238,8 +252,13 @@ impl<'a> Block<'a> {
         self.0.version
     }
 
-    /// Its bytes, in the node's memory.
+    /// Its bytes, or the rank's part of them, in the node's memory.
     pub fn data(&self) -> &'a [u8] {
+        &self.0.data[self.1.within(self.0.data.len())]
+    }
+
+    /// The bytes that its version covers.
+    pub(crate) fn whole(&self) -> &'a [u8] {
         self.0.data
     }
 }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::{FetchLimit, Fork, MAX_CALL_BLOCKS, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{
+    FetchLimit, Fork, JointRequest, MAX_CALL_BLOCKS, Opening, Part, Request, Response, SessionRequest,
+};
 use tensorkeel_core::{Error, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
 use crate::{Blocks, Client, Session};
 
-/// The caches of one model, weight version, dtype, layout and rank.
+/// The caches of one model, weight version, dtype and layout.
 #[derive(Debug, Clone)]
 pub struct Cache {
     pub(crate) client: Client,
@@ -24,6 +26,16 @@ impl Cache {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self::new(self.client.with_timeout(timeout), self.namespace.clone())
+    }
+
+    /// The same cache for one of an engine's `ranks` on this host. They share each session and each block.
+    ///
+    /// A block is the ranks' parts end to end, all of one length. Each rank gives and gets only its own, and all see the
+    /// same keys and versions. Every rank must make each open, fork, append and put, and repeat it if the others do.
+    /// An append or a put returns only once all have made it, and is `Unavailable` if they have not by its timeout.
+    /// Any one rank may read, free or move a session.
+    pub fn for_rank(&self, rank: u32, ranks: u32) -> Result<Self> {
+        Ok(Self::new(self.client.with_part(Part::new(rank, ranks)?), self.namespace.clone()))
     }
 
     /// See [`Client::for_one_call`].
@@ -50,8 +62,7 @@ impl Cache {
 
     /// Creates the session, or brings it to this host. Earlier handles, on any host, are superseded.
     pub async fn open(&self, name: &str) -> Result<Session> {
-        let session = self.session_id(name)?;
-        self.session(session.clone(), SessionRequest::Open(session, self.client.fetch_limit)).await
+        self.session(Opening::Open(self.session_id(name)?, self.client.fetch_limit)).await
     }
 
     /// The session's blocks in local memory, without moving it. [`Error::Miss`] if there is no such session.
@@ -117,14 +128,14 @@ impl Cache {
         if parent == child {
             return Err(Error::Invalid(format!("{parent} cannot be forked into itself")));
         }
-        let fork = Fork { parent, child: child.name.clone(), blocks, versions };
-        self.session(child, SessionRequest::Fork(fork)).await
+        self.session(Opening::Fork(Fork { parent, child: child.name, blocks, versions })).await
     }
 
-    async fn session(&self, id: SessionId, request: SessionRequest) -> Result<Session> {
-        let deadline = self.client.deadline();
+    async fn session(&self, opening: Opening) -> Result<Session> {
+        let (id, deadline) = (opening.session(), self.client.deadline());
+        let request = JointRequest::Open(opening).by(self.client.part);
         let connection = self.client.connection(deadline).await?;
-        let response = connection.call(Request::Session(request), Effect::Writes, deadline).await?;
+        let response = connection.call(request, Effect::Writes, deadline).await?;
         let handle = answered!(response, Response::Session(handle) => handle)?;
         Ok(Session::new(self.client.clone(), id, connection.welcome.cluster, handle))
     }

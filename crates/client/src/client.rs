@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Partition, Request, Response,
+    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Part, Partition, Request, Response,
 };
 use tensorkeel_core::{Error, Name, Namespace, Result};
 
@@ -30,6 +30,7 @@ pub struct Client {
     /// The deadline of the public call that this clone is a part of.
     call: Option<Deadline>,
     pub(crate) fetch_limit: Option<FetchLimit>,
+    pub(crate) part: Part,
 }
 
 struct Endpoint {
@@ -66,7 +67,13 @@ impl Client {
         let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
         let endpoint =
             Endpoint { path, paging, current: Mutex::new(connection), reconnecting: Default::default() };
-        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT, call: None, fetch_limit: None })
+        Ok(Self {
+            endpoint: Arc::new(endpoint),
+            timeout: DEFAULT_TIMEOUT,
+            call: None,
+            fetch_limit: None,
+            part: Part::WHOLE,
+        })
     }
 
     /// The same client with another timeout for each call. Its caches and sessions inherit it.
@@ -86,6 +93,10 @@ impl Client {
 
     pub(crate) fn with_fetch_limit(&self, fetch_limit: Option<FetchLimit>) -> Self {
         Self { fetch_limit, ..self.clone() }
+    }
+
+    pub(crate) fn with_part(&self, part: Part) -> Self {
+        Self { part, ..self.clone() }
     }
 
     /// The name of the node.
@@ -138,7 +149,7 @@ impl Client {
         let deadline = self.deadline();
         let connection = self.connection(deadline).await?;
         let response = connection.call(request, Effect::Reads, deadline).await?;
-        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), view))
+        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), self.part, view))
     }
 
     /// The connection to the node's current life.

@@ -1,7 +1,9 @@
 //! Blocks by their keys alone, for engines that know no sessions.
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{Attachment, KeyRequest, MAX_CALL_BLOCKS, Put, Query, Request, Response};
+use tensorkeel_core::engine::{
+    Attachment, JointWrite, KeyRequest, MAX_CALL_BLOCKS, Put, Query, Request, Response,
+};
 use tensorkeel_core::{Error, Key, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
@@ -51,8 +53,8 @@ impl Cache {
         attachment: Option<Attachment>,
     ) -> Result<Vec<Version>> {
         let (deadline, namespace) = (self.client.deadline(), self.namespace().clone());
-        let unsent = Unsent::new(namespace.clone(), blocks)?;
-        let request = |new| Request::Keys(KeyRequest::Put(Put { namespace, after, new, attachment }));
+        let unsent = Unsent::new(namespace.clone(), self.client.part, blocks)?;
+        let request = |new| JointWrite::Put(Put { namespace, after, new, attachment });
         let (_, response) =
             unsent.send(self.client.connection(deadline).await?, deadline, None, request).await?;
         answered!(response, Response::Versions(versions) => versions)

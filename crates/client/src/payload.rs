@@ -1,7 +1,8 @@
 //! How new blocks reach the node: inside the call if they are small, otherwise straight into its arena.
 //!
 //! In the arena a version is computed from the copy, not from the source. It therefore describes the
-//! stored bytes even if the caller changes its buffer meanwhile.
+//! stored bytes even if the caller changes its buffer meanwhile. The node computes the versions of blocks that several
+//! ranks have written.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -9,7 +10,8 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
+    Destination, DraftId, JointRequest, JointWrite, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Part,
+    Payload, PinId, Request, Response, Span,
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
 use tensorkeel_memory::{Filling, Placed, WRITE_BYTES};
@@ -31,6 +33,8 @@ static MAX_THREADS: LazyLock<usize> =
 #[derive(Clone)]
 pub(crate) struct Unsent {
     namespace: Namespace,
+    /// What `blocks` has of each.
+    part: Part,
     blocks: Vec<(Key, Bytes)>,
     bytes: usize,
     /// The first blocks lie in these views, and must keep the versions that they have there.
@@ -45,15 +49,16 @@ pub(crate) struct Unsent {
 }
 
 impl Unsent {
-    pub(crate) fn new(namespace: Namespace, blocks: Vec<(Key, Bytes)>) -> Result<Self> {
+    pub(crate) fn new(namespace: Namespace, part: Part, blocks: Vec<(Key, Bytes)>) -> Result<Self> {
         if blocks.len() > MAX_CALL_BLOCKS {
             let count = blocks.len();
             return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} blocks, not {count}")));
         }
-        let lens = blocks.iter().map(|(_, data)| BlockInfo::check_len(data.len()).map(|len| len as usize));
+        let lens = blocks.iter().map(|(_, data)| part.block_len(data.len()).map(|_| data.len()));
         Ok(Self {
             bytes: lens.sum::<Result<_>>()?,
             namespace,
+            part,
             blocks,
             originals: Vec::new(),
             copies: 0,
@@ -91,11 +96,11 @@ impl Unsent {
         connection: Arc<Connection>,
         deadline: Deadline,
         session: Option<SessionId>,
-        wrap: impl FnOnce(NewBlocks) -> Request,
+        wrap: impl FnOnce(NewBlocks) -> JointWrite,
     ) -> Result<(Vec<Version>, Response)> {
         let (originals, copies) = (std::mem::take(&mut self.originals), self.copies);
-        let (are_in_place, namespace, length) =
-            (self.are_in_place, self.namespace.clone(), self.length.take());
+        let (are_in_place, namespace, part, length) =
+            (self.are_in_place, self.namespace.clone(), self.part, self.length.take());
         if are_in_place && originals.iter().any(|view| !Arc::ptr_eq(view.pin().0, &connection)) {
             return Err(Error::Miss("the node has restarted since blocks were found by their keys".into()));
         }
@@ -110,7 +115,7 @@ impl Unsent {
         };
         if are_in_place {
             let views = originals.clone();
-            let hashing = tokio::task::spawn_blocking(move || describe(&namespace, &views, copies));
+            let hashing = tokio::task::spawn_blocking(move || describe(&namespace, part, &views, copies));
             let (spans, blocks) = deadline.bound("checking blocks", outcome_of(hashing)).await??;
             new = NewBlocks {
                 blocks: [blocks, new.blocks].concat(),
@@ -126,11 +131,15 @@ impl Unsent {
             drop(Box::pin(view.pin().0.call(view.doubt(position), Effect::Reads, deadline)).await);
             return Err(Error::Miss("a block that was found by its key does not match its checksum".into()));
         }
-        let answer = connection.send_changing(wrap(new), length, Effect::Writes, deadline)?;
+        let request = JointRequest::Write(wrap(new)).by(part);
+        let answer = connection.send_changing(request, length, Effect::Writes, deadline)?;
         if let Some(draft) = draft {
             draft.used.store(true, Relaxed);
         }
-        Ok((versions, answer.await?))
+        Ok(match answer.await? {
+            Response::Appended(handle, versions) => (versions, Response::Session(handle)),
+            response => (versions, response),
+        })
     }
 
     fn resident(self) -> NewBlocks {
@@ -177,7 +186,10 @@ impl Draft {
     ) -> Result<Arc<Self>> {
         let lens = source.blocks.iter().map(|(_, data)| data.len() as u32).collect();
         let _unlisted = Unlisted::new(&connection.wire.pins);
-        let request = Request::Reserve(lens, session, Some(source.namespace.clone()));
+        let by_keys =
+            || Destination::Keys(source.namespace.clone(), source.blocks.last().map(|(key, _)| key.clone()));
+        let write = JointWrite::Reserve(session.map_or_else(by_keys, Destination::Session), lens);
+        let request = JointRequest::Write(write).by(source.part);
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let (id, offsets) = answered!(response, Response::Reserved { draft, offsets } => (draft, offsets))?;
         assert_eq!(offsets.len(), source.blocks.len(), "the node reserves an offset for each block");
@@ -186,7 +198,9 @@ impl Draft {
     }
 
     async fn fill(self: &Arc<Self>) -> Result<NewBlocks> {
-        let filling = self.connection.filler.begin(self.placed(0..self.offsets.len()))?;
+        let part = self.source.part;
+        let lens = self.source.blocks.iter().map(|(_, data)| data.len() * part.ranks());
+        let filling = self.connection.filler.begin_part(part, self.offsets.iter().copied().zip(lens))?;
         let writing = Writing { filling, batches: self.batches(), next: 0.into(), draft: self.clone() };
         if self.source.bytes <= MAX_CALLER_BYTES {
             writing.write_blocks()?;
@@ -208,7 +222,12 @@ impl Draft {
 
     fn placed(&self, blocks: Range<usize>) -> impl Iterator<Item = Placed<'_>> {
         let pairs = self.offsets[blocks.clone()].iter().zip(&self.source.blocks[blocks]);
-        pairs.map(|(&offset, (key, bytes))| Placed { offset, key: key.as_bytes(), bytes })
+        let start = |len: usize| self.source.part.within(len * self.source.part.ranks()).start as u64;
+        pairs.map(move |(&block, (key, bytes))| Placed {
+            offset: block + start(bytes.len()),
+            key: key.as_bytes(),
+            bytes,
+        })
     }
 
     /// The blocks that a thread takes at a time. Small ones go together, to share a system call.
@@ -271,14 +290,19 @@ async fn outcome_of<T>(task: tokio::task::JoinHandle<T>) -> T {
 type Described = (Vec<(PinId, Span)>, Vec<BlockInfo>);
 
 /// Where the first `count` blocks of `views` lie, and the versions that their bytes have now.
-fn describe(namespace: &Namespace, views: &[Blocks], count: usize) -> Result<Described> {
+///
+/// Only the first rank hashes them, since the node checks that all name the same versions.
+fn describe(namespace: &Namespace, part: Part, views: &[Blocks], count: usize) -> Result<Described> {
     let (mut spans, mut blocks) = (Vec::new(), Vec::new());
     for view in views {
         let left = count - blocks.len();
         spans.extend(view.first_spans(left as u32).into_iter().map(|span| (view.pin().1, span)));
         for block in view.iter().take(left) {
-            let version = Version::of(namespace, block.key(), block.data());
-            blocks.push(BlockInfo { key: Key::new(block.key())?, len: block.data().len() as u32, version });
+            let version = match part.rank() {
+                0 => Version::of(namespace, block.key(), block.whole()),
+                _ => block.version(),
+            };
+            blocks.push(BlockInfo { key: Key::new(block.key())?, len: block.whole().len() as u32, version });
         }
     }
     Ok((spans, blocks))

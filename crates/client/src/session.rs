@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Append, Certainty, FetchLimit, Handle, Rank, Request, Response, SessionRequest,
+    Append, Certainty, FetchLimit, Handle, JointWrite, Part, Rank, Request, Response, SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, Name, Result, SessionId, Version};
 
@@ -196,7 +196,7 @@ impl Session {
         let request = Request::Session(request(handle, certainty));
         let (response, namespace) =
             (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
-        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), view))
+        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), self.client.part, view))
     }
 
     /// The handle with the changes that are known to have landed, and what is known of the others.
@@ -229,7 +229,7 @@ impl Session {
 
     /// Any change, for a caller that can be interrupted after it. The handle advances only once that has accepted it.
     pub async fn commit(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Committed> {
-        self.send(position, Unsent::new(self.shared.id.namespace.clone(), blocks)?).await
+        self.send(position, Unsent::new(self.shared.id.namespace.clone(), self.client.part, blocks)?).await
     }
 
     async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
@@ -242,8 +242,11 @@ impl Session {
             .bound("an earlier change was under way", self.shared.changing.clone().lock_owned())
             .await?;
         let connection = self.client.connection(deadline).await?;
-        // Before the blocks are copied and hashed.
-        if connection.wire.is_shed(|shedding| shedding.sheds(|| Some(Rank::of_session(&session.name)))) {
+        let is_alone = self.client.part == Part::WHOLE;
+        // Before the blocks are copied and hashed. A rank must ask, since the others would wait for it.
+        if is_alone
+            && connection.wire.is_shed(|shedding| shedding.sheds(|| Some(Rank::of_session(&session.name))))
+        {
             return Err(Error::shed());
         }
         let handle = connection.present(self.shared.cluster, self.handle());
@@ -253,7 +256,7 @@ impl Session {
             Position::Replacing(at) => (at, true),
         };
         let request = |new| {
-            Request::Session(SessionRequest::Append(Append {
+            JointWrite::Append(Append {
                 session: session.clone(),
                 handle,
                 at,
@@ -261,11 +264,11 @@ impl Session {
                 new,
                 wants_report: true,
                 call: 0,
-            }))
+            })
         };
         let unsent = unsent.changing(self.shared.length.clone());
         let (len, certainty) = self.shared.length.get();
-        let repeat = (at < len || certainty != Certainty::Exact).then(|| unsent.repeated());
+        let repeat = (is_alone && (at < len || certainty != Certainty::Exact)).then(|| unsent.repeated());
         let send = |unsent: Unsent| unsent.send(connection.clone(), deadline, Some(session.clone()), request);
         let (versions, response) = match (send(unsent).await, repeat) {
             // What takes the room may be these very blocks.

@@ -76,6 +76,6 @@ impl Stream {
             None => Request::Keys(KeyRequest::Next(pin)),
         };
         let response = connection.call(request, Effect::Reads, self.client.deadline()).await?;
-        answered!(response, Response::View(view) => Blocks::new(connection.clone(), self.namespace.clone(), view))
+        answered!(response, Response::View(view) => Blocks::new(connection.clone(), self.namespace.clone(), self.client.part, view))
     }
 }

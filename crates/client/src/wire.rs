@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 use tensorkeel_core::engine::{
-    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, Request, Response, SessionRequest, View, WeightsResponse,
+    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, Request, Response, View, WeightsResponse,
 };
 use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::Interest;
@@ -137,7 +137,7 @@ impl Wire {
     /// The same. If it is an append, `length` learns its fate.
     pub(crate) fn call_changing(
         &self,
-        request: Request,
+        mut request: Request,
         length: Option<&Arc<Length>>,
         deadline_us: u64,
     ) -> Result<Reply<'_>, Lost> {
@@ -149,10 +149,7 @@ impl Wire {
         if state.backlog() > MAX_BACKLOG_BYTES {
             return Err(Lost { delivered: false, reason: "it is not reading its socket".into() });
         }
-        let change = match (&request, length) {
-            (Request::Session(SessionRequest::Append(append)), Some(length)) => Some(length.expect(append)),
-            _ => None,
-        };
+        let change = request.append().zip(length).map(|(append, length)| length.expect(append));
         let is_postponed = state.shedding.postpones(&request);
         let start = state.sent_total + state.backlog() as u64;
         let id = state.enqueue(request, deadline_us);

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustix::io::{pwritev, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
-use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
+use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher, engine};
 
 use crate::extents::PAGE_BYTES;
 use crate::region::{Access, Advice, HUGE_PAGE_BYTES, Region};
@@ -42,6 +42,8 @@ pub struct Filler {
 #[derive(Debug)]
 pub struct Filling {
     filler: Filler,
+    /// What is written may be padded to a multiple of this.
+    granule_bytes: u64,
     /// The whole huge pages of the reservation, in order, and a mapping in which only they are writable.
     window: Option<(Vec<Range<u64>>, Region)>,
 }
@@ -77,12 +79,26 @@ impl Filler {
 
     /// Begins to write `blocks`, which are all of one reservation.
     pub fn begin<'a>(&self, blocks: impl IntoIterator<Item = Placed<'a>>) -> Result<Filling> {
+        self.begin_part(
+            engine::Part::WHOLE,
+            blocks.into_iter().map(|block| (block.offset, block.bytes.len())),
+        )
+    }
+
+    /// Begins to write one rank's `part` of the blocks with these offsets and lengths, which are all of one reservation.
+    pub fn begin_part(
+        &self,
+        part: engine::Part,
+        blocks: impl IntoIterator<Item = (u64, usize)>,
+    ) -> Result<Filling> {
+        // What follows a rank's part is the next rank's.
+        let granule_bytes = if part == engine::Part::WHOLE { GRANULE_BYTES } else { 1 };
         let mut runs = Vec::<Range<u64>>::new();
-        for Placed { offset, bytes, .. } in blocks {
-            let end = u32::try_from(bytes.len()).ok().and_then(|len| offset.checked_add(footprint(len)));
-            let end = end.filter(|&end| end <= self.stored.len() as u64).ok_or_else(|| {
-                Error::Invalid(format!("{} bytes at {offset} exceed the arena", bytes.len()))
-            })?;
+        for (offset, len) in blocks {
+            let end = u32::try_from(len).ok().and_then(|len| offset.checked_add(footprint(len)));
+            let end = end
+                .filter(|&end| end <= self.stored.len() as u64)
+                .ok_or_else(|| Error::Invalid(format!("{len} bytes at {offset} exceed the arena")))?;
             match runs.last_mut() {
                 Some(run) if run.end == offset => run.end = end,
                 _ => runs.push(offset..end),
@@ -98,7 +114,7 @@ impl Filler {
         open.sort_unstable_by_key(|pages| pages.start);
         // A process that has run out of addresses or mappings can still write.
         let region = (!open.is_empty()).then(|| self.window(&open).ok()).flatten();
-        Ok(Filling { filler: self.clone(), window: region.map(|region| (open, region)) })
+        Ok(Filling { filler: self.clone(), granule_bytes, window: region.map(|region| (open, region)) })
     }
 
     /// A mapping of the arena that no other copy uses, in which only `open` is writable.
@@ -155,7 +171,7 @@ impl Filling {
         let (mut versions, mut hasher, mut left) = (Vec::new(), VersionHasher::default(), &parts[..]);
         while !left.is_empty() {
             let group;
-            (group, left) = left.split_at(neighbours(left));
+            (group, left) = left.split_at(neighbours(left, self.granule_bytes));
             let window = self.window.as_ref().filter(|_| group[0].is_mapped).map(|(_, region)| region);
             if window.is_none() {
                 let failed =
@@ -215,10 +231,10 @@ impl Part<'_> {
 }
 
 /// How many of the first `parts` one system call can serve. Only a block's own padding may lie between two of them.
-fn neighbours(parts: &[Part]) -> usize {
+fn neighbours(parts: &[Part], granule_bytes: u64) -> usize {
     let joins = |[before, after]: &[Part; 2]| {
         after.is_mapped == before.is_mapped
-            && after.offset == before.end().next_multiple_of(GRANULE_BYTES)
+            && after.offset == before.end().next_multiple_of(granule_bytes)
             && after.end() - parts[0].offset <= WRITE_BYTES as u64
     };
     1 + parts.array_windows().take_while(|pair| joins(pair)).count()

@@ -24,6 +24,7 @@ use crate::engines::Engines;
 use crate::http::Http;
 use crate::inspect::Inspector;
 use crate::prefixes::{Prefixes, StaleReads};
+use crate::ranks::Ranks;
 use crate::rdma::Cards;
 use crate::saves::{Disk, LastCopies, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
@@ -192,6 +193,7 @@ async fn serve(
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name, protocol: Protocol::NEWEST, cluster: joined.cluster },
         Rc::new(Dispatcher {
+            ranks: Ranks::new(turns.sessions.clone()),
             turns,
             prefixes,
             store: store.clone(),

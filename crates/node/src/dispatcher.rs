@@ -10,6 +10,7 @@ use crate::admin::Admin;
 use crate::engines::{Engine, Service};
 use crate::inspect::{Activity, Inspector};
 use crate::prefixes::Prefixes;
+use crate::ranks::Ranks;
 use crate::saves::Saves;
 use crate::steering::Steering;
 use crate::store::{Store, Watches};
@@ -19,6 +20,7 @@ use crate::weights::Weights;
 const STOPPING: &str = "this node is stopping: use another";
 
 pub(crate) struct Dispatcher {
+    pub(crate) ranks: Ranks,
     pub(crate) turns: Turns,
     pub(crate) prefixes: Rc<Prefixes>,
     pub(crate) store: Rc<Store>,
@@ -32,14 +34,24 @@ pub(crate) struct Dispatcher {
 
 impl Service for Dispatcher {
     async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
+        match request {
+            Request::Joint(part, request) => {
+                let answer = async |request, deadline| Box::pin(self.answer(engine, request, deadline)).await;
+                Box::pin(self.ranks.serve(engine, (part, request), deadline, answer)).await
+            }
+            request => self.answer(engine, request, deadline).await,
+        }
+    }
+}
+
+impl Dispatcher {
+    async fn answer(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let call = Activity::begin(&request);
         let result = self.admit_and_route(engine, request, deadline).await;
         self.inspector.activity.end(call, &result);
         result
     }
-}
 
-impl Dispatcher {
     /// Refuses what a node that is leaving must not take on.
     ///
     /// One that drains takes no new session or chain, but its sessions go on until they have moved. One that
@@ -89,6 +101,7 @@ impl Dispatcher {
             Request::Weights(request) => {
                 self.weights.serve(engine, request, deadline).await.map(Response::Weights)
             }
+            Request::Joint(..) => unreachable!("`ranks` makes other requests of these"),
             Request::Reserve(..) | Request::Discard(_) | Request::Release(_) | Request::Verify(..) => {
                 unreachable!("`engines` answers these itself")
             }

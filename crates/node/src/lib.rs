@@ -21,6 +21,7 @@ mod key_map;
 mod membership;
 mod peer_calls;
 mod prefixes;
+mod ranks;
 mod rdma;
 mod reload;
 mod runtime;

@@ -11,6 +11,7 @@ pub mod fanout;
 pub mod idle;
 mod lists;
 pub mod policy;
+pub mod ranks;
 pub mod residency;
 mod safeguard;
 pub mod saving;

@@ -43,8 +43,9 @@ impl Client {
         Ok(self.0.get()?.node().to_string())
     }
 
-    fn cache(&self, namespace: &str) -> PyResult<Cache> {
-        Ok(Cache(Local::new(self.0.get()?.cache(namespace).or_raise()?)))
+    fn cache(&self, namespace: &str, rank: Count, ranks: Count) -> PyResult<Cache> {
+        let cache = self.0.get()?.cache(namespace).and_then(|cache| cache.for_rank(rank.0, ranks.0));
+        Ok(Cache(Local::new(cache.or_raise()?)))
     }
 
     fn status(&self, timeout: Timeout) -> PyResult<Call> {

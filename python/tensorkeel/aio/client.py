@@ -16,9 +16,9 @@ from tensorkeel.proposals import Proposal, encode
 class Client(ClientHandle):
     """See `tensorkeel.Client`."""
 
-    def cache(self, namespace: str) -> Cache:
+    def cache(self, namespace: str, *, rank: int = 0, ranks: int = 1) -> Cache:
         """See `tensorkeel.Client.cache`."""
-        return Cache(self._native.cache(namespace))
+        return Cache(self._native.cache(namespace, rank, ranks))
 
     async def weights(
         self,

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use tensorkeel_client::{Blocks, Cache};
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Result};
 
@@ -10,6 +9,7 @@ use super::puts::Puts;
 use super::{History, serial};
 use crate::contents::{BytesSerial, Contents};
 use crate::keys::Keys;
+use crate::ranks::{Blocks, Cache};
 use crate::record::{Counts, Stopwatch, TurnRecord, add};
 use crate::trace::Request;
 use crate::verify::{Answer, Checker, Expected};
@@ -80,7 +80,8 @@ impl Attempt<'_> {
             watch.record.shed = blocks.shed();
             let found = blocks.len().min(asked.len());
             let keys = asked.slice(0..found);
-            let (expected, seen) = (self.expected(&keys, &blocks), self.history.read(&keys, blocks.iter()));
+            let (expected, seen) =
+                (self.expected(&keys, &blocks), self.history.read(&keys, blocks.first().iter()));
             let new = Vec::from(&expected[seen.known as usize..]);
             let probe = self.checker.probe(&blocks, seen.known..found, new.into_iter());
             let (answer, _) =
@@ -99,7 +100,7 @@ impl Attempt<'_> {
 
     fn expected(&self, keys: &Keys, blocks: &Blocks) -> Vec<Expected> {
         let found = |position| {
-            let block = blocks.get(position).expect("there is a block for each key");
+            let block = blocks.first().get(position).expect("there is a block for each key");
             (block.version(), block.data())
         };
         let by_number = |key| Expected { key: serial(key), bytes: BytesSerial(key), version: None };
@@ -120,7 +121,7 @@ impl Attempt<'_> {
             self.contents.block(serial(key), BytesSerial(put.as_ref().map_or(key, |put| put.first_bytes + i)))
         });
         let after = after.map(|key| self.contents.client_key(serial(key)));
-        let winners = self.cache.put_after(after, blocks.collect()).await.inspect_err(|error| {
+        let winners = self.cache.put_after(after, &Vec::from_iter(blocks)).await.inspect_err(|error| {
             put.iter().filter(|_| error.is_retryable()).for_each(|put| put.refuse(keys.len()));
         })?;
         assert_eq!(winners.len(), keys.len() as usize, "the layer answers a version for each key");

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use tensorkeel_client::{Cache, Session};
+use tensorkeel_client::Cache;
 use tensorkeel_core::{Error, Result};
 use tokio::sync::oneshot;
 
 use crate::context::Context;
 use crate::order::{Lane, Loan, Loans};
+use crate::ranks::Session;
 use crate::record::{Timing, add};
 use crate::router::Seat;
 use crate::stage::Stage;
@@ -247,7 +248,7 @@ async fn persist<'a, F: Future<Output = Result<()>>>(
     let mut retries = stage.retries(deadline);
     loop {
         let host = stage.router.route(host, spare_host(stage, session)).host;
-        match stage.on(host, call(&stage.engines[host].cache)).await {
+        match stage.on(host, call(stage.engines[host].cache.first())).await {
             Err(error) if error.is_retryable() || matches!(error, Error::Unconfirmed(_)) => {
                 retries.after(error).await?;
             }

@@ -13,7 +13,6 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use smallvec::SmallVec;
-use tensorkeel_client::{Cache, Session, Turn as Begun};
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Result};
 use tokio::sync::oneshot;
@@ -21,6 +20,7 @@ use tokio::sync::oneshot;
 use super::{Conversation, Origin, spare_host};
 use crate::BenchError;
 use crate::context::{Context, Stored};
+use crate::ranks::{Cache, Session, Turn as Begun};
 use crate::record::{Stopwatch, Timing, TurnRecord, add};
 use crate::router::Seat;
 use crate::stage::Stage;
@@ -188,7 +188,7 @@ impl Taking<'_> {
             Place::Home => {
                 let asked = stage.router.route(self.session.host, spare).host;
                 let name = stage.session_name(self.session.index);
-                match Box::pin(stage.on(asked, stage.engines[asked].cache.home(&name))).await {
+                match Box::pin(stage.on(asked, stage.engines[asked].cache.first().home(&name))).await {
                     Err(Error::Miss(_)) => asked,
                     home => stage.host_named(&home?)?,
                 }
@@ -257,7 +257,7 @@ impl Taking<'_> {
         self.stage.checker.count_wrong(listed(&turn).saturating_sub(self.session.longest));
         let expected = self.uncut.as_ref().unwrap_or(&self.session.context).stored_len();
         if redirected && listed(&turn) > expected {
-            turn.append(expected, Vec::new()).await?;
+            turn.append(expected, &[]).await?;
             self.session.longest = if turn.fell_back() { self.session.longest } else { expected };
         }
         self.session.is_behind |= turn.fell_back();
@@ -339,7 +339,7 @@ impl Taking<'_> {
             (session.doubtful_from, session.longest) = (Some(at), session.longest.max(end));
             let mut unconfirmed = false;
             let versions = loop {
-                let error = match turn.append(at, write.blocks.clone()).await {
+                let error = match turn.append(at, &write.blocks).await {
                     Ok(versions) => break versions,
                     Err(error) if turn.fell_back() => {
                         self.stage.recorder.error(&error);
@@ -384,5 +384,5 @@ impl Taking<'_> {
 
 /// How many blocks the turn's session has, unless it has fallen back.
 fn listed(turn: &Begun) -> u32 {
-    turn.session().map_or(0, |handle| handle.len())
+    turn.session().map_or(0, |handle| handle.first().len())
 }

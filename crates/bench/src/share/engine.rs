@@ -172,7 +172,7 @@ impl Engine {
             Action::Request(request, _) => {
                 let attempt = Attempt {
                     request,
-                    cache: &self.cache,
+                    cache: &self.cache.clone().into(),
                     history: &self.state.history,
                     contents: &self.contents,
                     checker: &self.checker,
@@ -232,7 +232,7 @@ impl Engine {
         watch.lap(|phases| &mut phases.resolve_ms);
         let found = blocks.len().min(turn.kept);
         let known = turn.read.min(found);
-        let counted = self.checker.probe(&blocks, known..found, expected(turn, known)).await;
+        let counted = self.checker.probe(&blocks.clone().into(), known..found, expected(turn, known)).await;
         watch.lap(|phases| &mut phases.check_ms);
         (watch.record.found, watch.record.missed, watch.record.probed) =
             (found, turn.kept - found, found - known);
@@ -240,12 +240,12 @@ impl Engine {
         *written = true;
         let stored = self.store_from(found, turn, &handle).await;
         watch.lap(|phases| &mut phases.append_ms);
-        self.checker.audit(Answer { blocks, known, counted }, expected(turn, 0));
+        self.checker.audit(Answer { blocks: blocks.into(), known, counted }, expected(turn, 0));
         stored?;
         if timing.t.is_none() {
             // Set-up stands for many earlier turns, in which the engine would have read these blocks.
             let blocks = handle.resolve().await?;
-            self.checker.audit(Answer { blocks, known: found, counted: 0 }, expected(turn, 0));
+            self.checker.audit(Answer { blocks: blocks.into(), known: found, counted: 0 }, expected(turn, 0));
         }
         self.state.handles.lock().insert(turn.session, handle);
         Ok(())

@@ -166,6 +166,7 @@ impl Script {
 impl<'a> Writer<'a> {
     fn add(&mut self, t: Option<Duration>, op: &'a Op) -> Result<(), &'static str> {
         match op {
+            _ if self.trace.header.ranks() > 1 => return Err("an engine of several ranks"),
             Op::Turn(_) if self.trace.header.has_state() => return Err("a turn with state"),
             Op::Turn(turn @ Turn { host: Place::Host(host), .. }) => self.turn(t, turn, *host),
             Op::Turn(_) => return Err("a turn at \"home\""),

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{Attachment, MAX_CALL_BLOCKS, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{Attachment, MAX_CALL_BLOCKS, Part, Request, Response, SessionRequest};
 use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
 use tokio::time::{sleep, timeout_at};
 
@@ -301,16 +301,18 @@ impl Turn {
         let rejoining = blocks.len();
         blocks.extend_from_slice(new);
         let found = self.state.lock().by_keys.as_ref().map(|(_, found)| found.clone()).unwrap_or_default();
-        let unsent = |blocks| Unsent::new(self.id.namespace.clone(), blocks);
+        let unsent = |blocks| Unsent::new(self.id.namespace.clone(), self.cache.client.part, blocks);
         let send = |unsent| session.send(Position::Replacing(at - rejoining as u32), unsent);
         let append = async {
-            match send(unsent(blocks)?.copied_from(found.clone(), rejoining)).await {
-                // The originals are pinned, so there may never be room for their copies.
-                Err(Error::Full(_)) if rejoining > 0 => {
-                    Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await
+            // A rank cannot tell from a copy of its own part whether the original has rotted.
+            if rejoining == 0 || self.cache.client.part == Part::WHOLE {
+                match send(unsent(blocks)?.copied_from(found.clone(), rejoining)).await {
+                    // The originals are pinned, so there may never be room for their copies.
+                    Err(Error::Full(_)) if rejoining > 0 => {}
+                    outcome => return outcome,
                 }
-                outcome => outcome,
             }
+            Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await
         };
         let committed = self.cache.unless_down(self.id.slot(), append).await?;
         Ok(committed.map(|committed| committed.accept().split_off(rejoining)))

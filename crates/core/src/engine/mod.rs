@@ -10,6 +10,7 @@ mod inspect;
 mod keys;
 mod models;
 mod operator;
+mod part;
 mod policy;
 mod rank;
 mod session;
@@ -31,6 +32,7 @@ pub use models::ModelsRequest;
 pub use operator::{
     NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
 };
+pub use part::{Destination, JointRequest, JointWrite, MAX_RANKS, Opening, Part};
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;
 pub use session::{Append, Certainty, Fork, Handle, SessionRequest};
@@ -137,6 +139,8 @@ pub enum Request {
     Verify(PinId, u64),
     /// The keys of up to [`MAX_DISK_KEYS_CHUNKS`] chunks that a watch has on disk. Answered by [`Response::DiskKeys`].
     DiskKeys(Namespace, Vec<ChunkId>),
+    /// One rank's share in what all ranks of an engine ask.
+    Joint(Part, JointRequest),
 }
 
 impl Request {
@@ -151,6 +155,7 @@ impl Request {
                 | Self::Verify(..)
                 | Self::Session(_)
                 | Self::Keys(_)
+                | Self::Joint(..)
                 | Self::Inspect(_)
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
@@ -170,14 +175,20 @@ impl Request {
 
     /// The reservation that this request uses up. Every request that carries [`NewBlocks`] belongs here.
     pub fn draft(&self) -> Option<DraftId> {
-        let new = match self {
-            Self::Session(SessionRequest::Append(append)) => &append.new,
-            Self::Keys(KeyRequest::Put(put)) => &put.new,
-            _ => return None,
-        };
-        match new.payload {
-            Payload::Draft(draft) | Payload::Pinned(_, draft) => Some(draft),
-            Payload::Inline(_) | Payload::Resident(_) => None,
+        match self {
+            Self::Session(SessionRequest::Append(append)) => append.new.draft(),
+            Self::Keys(KeyRequest::Put(put)) => put.new.draft(),
+            Self::Joint(_, JointRequest::Write(write)) => write.new_blocks()?.draft(),
+            _ => None,
+        }
+    }
+
+    /// The change to a session that it makes, alone or with other ranks.
+    pub fn append(&mut self) -> Option<&mut Append> {
+        match self {
+            Self::Session(SessionRequest::Append(append))
+            | Self::Joint(_, JointRequest::Write(JointWrite::Append(append))) => Some(append),
+            _ => None,
         }
     }
 }
@@ -237,6 +248,8 @@ pub enum Response {
     DiskKeys(Vec<(ChunkId, Vec<Key>)>),
     /// Unasked, and again and again while it holds: this engine's calls beyond this rank are being shed.
     Shedding(Rank),
+    /// A session after its ranks' append, and the versions of the whole blocks.
+    Appended(Handle, Vec<Version>),
 }
 
 /// New blocks on their way from an engine.
@@ -246,6 +259,23 @@ pub struct NewBlocks {
     pub blocks: Vec<BlockInfo>,
     /// Their bytes.
     pub payload: Payload,
+}
+
+impl NewBlocks {
+    /// The reservation in which any of them lie.
+    pub fn draft(&self) -> Option<DraftId> {
+        match self.payload {
+            Payload::Draft(draft) | Payload::Pinned(_, draft) => Some(draft),
+            Payload::Inline(_) | Payload::Resident(_) => None,
+        }
+    }
+
+    /// The first of them, which are said to lie in the caller's views.
+    pub fn pinned(&self) -> &[BlockInfo] {
+        let (Payload::Pinned(spans, _) | Payload::Resident(spans)) = &self.payload else { return &[] };
+        let count: usize = spans.iter().map(|(_, span)| span.blocks as usize).sum();
+        &self.blocks[..count.min(self.blocks.len())]
+    }
 }
 
 /// Where the bytes of new blocks are.

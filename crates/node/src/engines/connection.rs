@@ -120,7 +120,7 @@ impl<S: Service> Connection<S> {
                 self.outbox.push(&Answer { id, result: Err(error) });
             }
             mut request => {
-                if let Request::Session(SessionRequest::Append(append)) = &mut request {
+                if let Some(append) = request.append() {
                     append.call = id;
                 }
                 self.in_flight_bytes.update(|bytes| bytes + weight);

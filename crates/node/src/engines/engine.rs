@@ -8,7 +8,8 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::FutureExt;
 use tensorkeel_core::engine::{
-    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span, View,
+    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Part, Payload, PinId, Request, Response, Span,
+    View,
 };
 use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
@@ -16,12 +17,13 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
 use super::account::{Charge, Permit};
-use super::fate::FateReport;
+use super::fate::{FateReport, Recipient};
 use super::feed::{Backlog, Batch, Feed};
 use super::gate::Gate;
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::places::Places;
+use super::reservation::{Reservation, Share, SharedDraft, check_fit};
 use crate::store::{Allowance, Memory, Need, Ticket};
 
 /// The most views that one engine may hold.
@@ -44,6 +46,8 @@ pub struct Engine {
     /// For its calls that make other nodes work.
     pub(crate) gate: Rc<Gate>,
     outbox: Rc<Outbox>,
+    /// By call, the reports of the changes that it is about to make for all ranks.
+    joint_reports: RefCell<HashMap<u64, Rc<FateReport>>>,
 }
 
 /// Memory that an engine may be using. Dropping it frees that memory.
@@ -53,7 +57,11 @@ pub(super) struct Grants {
     drafts: HashMap<DraftId, (Draft, Charge)>,
     /// Those of large puts. Each lasts from its draft's reservation to the end of the call that uses it.
     tickets: HashMap<DraftId, Ticket>,
+    shares: HashMap<DraftId, Share>,
 }
+
+/// See [`Engine::share_fate`].
+pub(crate) struct SharedFate<'a>(&'a Engine, u64);
 
 struct Pin {
     chunks: Vec<Chunk>,
@@ -82,12 +90,30 @@ impl Engine {
             waits,
             gate,
             outbox,
+            joint_reports: RefCell::default(),
         }
     }
 
     /// Has the engine told what comes of its change `call`.
     pub(crate) fn report_fate(&self, call: u64) -> Rc<FateReport> {
-        FateReport::new(self.outbox.clone(), call)
+        let joint = self.joint_reports.borrow_mut().remove(&call);
+        joint.unwrap_or_else(|| FateReport::new(Recipient::Engine(self.outbox.clone(), call)))
+    }
+
+    /// Tells at any later time whether the engine has closed its socket.
+    pub(crate) fn has_left(&self) -> impl Fn() -> bool + use<> {
+        let outbox = self.outbox.clone();
+        move || outbox.is_closed()
+    }
+
+    /// Has the fate of `call` go to `reports` instead, if that change begins before the result is dropped.
+    pub(crate) fn share_fate(
+        &self,
+        call: u64,
+        reports: impl Iterator<Item = Rc<FateReport>>,
+    ) -> SharedFate<'_> {
+        self.joint_reports.borrow_mut().insert(call, FateReport::new(Recipient::Ranks(reports.collect())));
+        SharedFate(self, call)
     }
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
@@ -276,10 +302,21 @@ impl Engine {
         namespace: Option<&Namespace>,
         deadline: Instant,
     ) -> Result<Response> {
+        let reservation = self.set_aside(lens, session, namespace, deadline).await?;
+        let offsets = reservation.draft.offsets().collect();
+        Ok(Response::Reserved { draft: self.grant(reservation), offsets })
+    }
+
+    /// Room that counts against this engine, and that nobody may write yet.
+    pub(crate) async fn set_aside(
+        &self,
+        lens: &[u32],
+        session: Option<&SessionId>,
+        namespace: Option<&Namespace>,
+        deadline: Instant,
+    ) -> Result<Reservation> {
         check_lens(lens)?;
-        if self.grants.borrow().drafts.len() >= MAX_DRAFTS {
-            return Err(Error::Full(format!("this engine holds {MAX_DRAFTS} reservations")));
-        }
+        self.grants.borrow().check_drafts()?;
         // First, so that nothing is evicted for an engine that may not have the room.
         let bytes = lens.iter().copied().map(u64::from).sum();
         let charge = self.permit.charge(bytes)?;
@@ -292,16 +329,38 @@ impl Engine {
             self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         }
         let draft = self.new_draft(lens, session, deadline).await.map_err(refusal)?;
-        let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
-        self.grants.borrow_mut().drafts.insert(id, (draft, charge));
-        if let Some(ticket) = ticket {
-            ticket.fetched();
-            self.grants.borrow_mut().tickets.insert(id, ticket);
-        }
+        ticket.iter().for_each(Ticket::fetched);
+        Ok(Reservation { draft, charge, ticket })
+    }
+
+    /// Makes `reservation` a draft of this engine.
+    pub(crate) fn grant(&self, Reservation { draft, charge, ticket }: Reservation) -> DraftId {
+        let (id, mut grants) = (DraftId(self.next_id()), self.grants.borrow_mut());
+        grants.drafts.insert(id, (draft, charge));
+        grants.tickets.extend(ticket.map(|ticket| (id, ticket)));
+        id
+    }
+
+    /// Lets this rank write its parts into `draft`.
+    pub(crate) fn grant_share(&self, draft: Rc<SharedDraft>, part: Part) -> Result<Response> {
+        let (id, offsets, share) = (DraftId(self.next_id()), draft.offsets.clone(), Share { draft, part });
+        self.grants.borrow().check_drafts()?;
+        self.grants.borrow_mut().shares.insert(id, share);
         Ok(Response::Reserved { draft: id, offsets })
     }
 
-    pub(super) fn discard(&self, id: DraftId) {
+    /// Checks a rank's parts. If they lie in a draft, it takes the rank's share of that back.
+    pub(crate) fn take_part(&self, new: &NewBlocks, part: Part) -> Result<Option<Share>> {
+        if let Payload::Inline(bytes) = &new.payload {
+            return check_inline(&Vec::from_iter(new.blocks.iter().map(|it| it.len)), bytes).map(|()| None);
+        }
+        let share = new.draft().and_then(|id| self.grants.borrow_mut().shares.remove(&id));
+        let unknown = || Error::Invalid("this rank has no such reservation".into());
+        share.filter(|share| share.part == part).map(Some).ok_or_else(unknown)
+    }
+
+    pub(crate) fn discard(&self, id: DraftId) {
+        self.grants.borrow_mut().shares.remove(&id);
         self.grants.borrow_mut().drafts.remove(&id);
         self.grants.borrow_mut().tickets.remove(&id);
     }
@@ -356,8 +415,7 @@ impl Engine {
     fn take_draft(&self, id: DraftId, lens: &[u32]) -> Result<Draft> {
         self.grants.borrow().tickets.get(&id).into_iter().for_each(Ticket::resume);
         match self.grants.borrow_mut().drafts.remove(&id) {
-            Some((draft, _)) if draft.lens().eq(lens.iter().copied()) => Ok(draft),
-            Some(_) => Err(Error::Invalid("the blocks do not have the lengths that were reserved".into())),
+            Some((draft, _)) => check_fit(&draft, lens.iter().copied()).map(|()| draft),
             None => Err(Error::Invalid(format!("reservation {} does not exist, or was used up", id.0))),
         }
     }
@@ -370,7 +428,20 @@ impl Engine {
 
 impl Grants {
     pub(super) fn is_empty(&self) -> bool {
-        self.pins.is_empty() && self.drafts.is_empty()
+        self.pins.is_empty() && self.drafts.is_empty() && self.shares.is_empty()
+    }
+
+    fn check_drafts(&self) -> Result<()> {
+        match self.drafts.len() + self.shares.len() < MAX_DRAFTS {
+            true => Ok(()),
+            false => Err(Error::Full(format!("this engine holds {MAX_DRAFTS} reservations"))),
+        }
+    }
+}
+
+impl Drop for SharedFate<'_> {
+    fn drop(&mut self) {
+        self.0.joint_reports.borrow_mut().remove(&self.1);
     }
 }
 

@@ -9,14 +9,20 @@ use super::outbox::Outbox;
 
 /// The fate of one change. It is sent when the last of those who might learn more lets go.
 pub(crate) struct FateReport {
-    outbox: Rc<Outbox>,
-    call: u64,
+    to: Recipient,
     has_landed: Cell<Option<bool>>,
 }
 
+pub(super) enum Recipient {
+    /// The engine that has made this call.
+    Engine(Rc<Outbox>, u64),
+    /// The calls of several ranks, which are one change.
+    Ranks(Vec<Rc<FateReport>>),
+}
+
 impl FateReport {
-    pub(super) fn new(outbox: Rc<Outbox>, call: u64) -> Rc<Self> {
-        Rc::new(Self { outbox, call, has_landed: Cell::new(Some(false)) })
+    pub(super) fn new(to: Recipient) -> Rc<Self> {
+        Rc::new(Self { to, has_landed: Cell::new(Some(false)) })
     }
 
     pub(crate) fn landed(&self) {
@@ -31,6 +37,12 @@ impl FateReport {
 
 impl Drop for FateReport {
     fn drop(&mut self) {
-        self.outbox.push(&Answer { id: self.call, result: Ok(Response::Landed(self.has_landed.get())) });
+        let has_landed = self.has_landed.get();
+        match &self.to {
+            Recipient::Engine(outbox, id) => {
+                outbox.push(&Answer { id: *id, result: Ok(Response::Landed(has_landed)) })
+            }
+            Recipient::Ranks(reports) => reports.iter().for_each(|report| report.has_landed.set(has_landed)),
+        }
     }
 }

@@ -22,6 +22,7 @@ mod outbox;
 mod pace;
 mod places;
 mod process;
+mod reservation;
 mod socket;
 
 use std::cell::Cell;
@@ -46,6 +47,7 @@ pub(crate) use self::gate::{Gate, Refusal, Seat};
 pub(crate) use self::listener::Listener;
 use self::outbox::Outbox;
 pub(crate) use self::places::{Place, Places};
+pub(crate) use self::reservation::{Reservation, Share, SharedDraft};
 use self::socket::Socket;
 use crate::store::Memory;
 

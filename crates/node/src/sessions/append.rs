@@ -34,7 +34,7 @@ impl Sessions {
         let len = self.current(&session, handle).len;
         let beyond = || Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}"));
         // A handle that is not current may be short of an unconfirmed append. The directory says why it is refused.
-        let is_current = self.holdings.with_copy(&session, |copy| copy.is_current(&handle)) == Some(true);
+        let is_current = self.is_current(&session, &handle);
         if at > len && is_current {
             return Err(beyond());
         }

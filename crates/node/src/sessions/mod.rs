@@ -164,6 +164,11 @@ impl Sessions {
         self.holdings.with_copy(session, |copy| copy.role())
     }
 
+    /// Whether `handle` may still append, as far as this node knows.
+    pub(crate) fn is_current(&self, session: &SessionId, handle: &Handle) -> bool {
+        self.holdings.with_copy(session, |copy| copy.is_current(handle)) == Some(true)
+    }
+
     /// Whether the copy here has any of `nodes` among its holders.
     pub(crate) fn lists_any_holder(&self, session: &SessionId, nodes: &BTreeSet<NodeId>) -> bool {
         self.holdings.with_copy(session, |copy| copy.holders().iter().any(|it| nodes.contains(&it.node)))
@@ -237,8 +242,7 @@ impl Sessions {
         let (at_least, limit) = blocks.into_inner();
         let is_exact = certainty == Certainty::Exact;
         // One that is still current may be cut while this waits.
-        let is_final =
-            is_exact && self.holdings.with_copy(session, |copy| copy.is_current(&handle)) != Some(true);
+        let is_final = is_exact && !self.is_current(session, &handle);
         let len_in = |copy: &SessionCopy<_>| match is_final && !copy.is_current(&handle) {
             true => copy.len_of(&handle).max(handle.len),
             false => copy.len_of(&handle),

@@ -12,6 +12,7 @@ mod keys;
 mod marks;
 mod overload;
 mod parity;
+mod ranks;
 mod scale;
 mod seats;
 mod simulator;

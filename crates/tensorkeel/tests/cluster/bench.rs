@@ -94,6 +94,25 @@ async fn verifying_all_finds_one_flipped_bit_in_a_block_that_was_put() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn several_ranks_fork_move_and_find_a_flipped_bit() {
+    let request = |t| json!({"t": t, "op": "request", "host": 0, "keys": [[0, 20]]});
+    let events = [
+        request(json!(null)),
+        request(json!(0)),
+        json!({"t": 0, "op": "turn", "session": 0, "host": 1, "append": 8}),
+        json!({"t": 0, "op": "turn", "session": 1, "host": 2, "append": 1, "from": {"session": 0, "blocks": 6}}),
+        json!({"t": 0, "op": "turn", "session": 1, "host": 1, "append": 1}),
+    ];
+    let (bench, cluster) = set_up(&trace(3, &events).replacen('{', r#"{"ranks":4,"#, 1)).await;
+
+    flip_a_bit(&cluster);
+
+    let report = bench.run().await.unwrap();
+    assert_eq!((report.ranks, report.waits.failed_turns, report.waits.missed_blocks), (4, 0, 0), "{report}");
+    assert_eq!(report.wrong_blocks, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hosts_get_the_traces_disks_and_taking_more_is_an_incident() {
     let disks = r#"{"host_disk_bytes":16777216,"disk_bytes_per_s":5000000,"contents":"bf16","#;
     let turn = json!({"t": 0, "op": "turn", "session": 0, "host": 0, "append": 1});

@@ -32,6 +32,7 @@ use self::content::{Content, KeyIndex, Tag};
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
 pub(crate) use self::reads::Read;
+pub(crate) use self::sealing::compute_versions;
 pub(crate) use self::ticket::Ticket;
 pub(crate) use self::watch::Watches;
 use crate::clock::Clock;

@@ -5,7 +5,8 @@
 
 use std::rc::Rc;
 
-use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result};
+use futures::future::try_join_all;
+use tensorkeel_core::{BlockInfo, ChunkId, Error, MAX_CHUNK_BYTES, Namespace, Result, Version};
 use tensorkeel_memory::{Chunk, Draft};
 
 use super::{Memory, Need};
@@ -13,6 +14,8 @@ use crate::store::blocking::spawn_blocking;
 
 /// Up to this much is read on the control thread.
 const MAX_INLINE_BYTES: u32 = 256 << 10;
+/// The most threads that hash one draft.
+const MAX_HASHERS: usize = 8;
 
 impl Memory {
     /// As [`Draft::seal`], but it gives a resident chunk only if that has the draft's bytes.
@@ -88,6 +91,32 @@ impl Memory {
     pub(crate) fn damaged_chunks(&self) -> u64 {
         self.damaged_chunks.get()
     }
+}
+
+/// Gives `blocks` the versions of the bytes in `draft`. No rank can compute them, since each has only its own parts.
+pub(crate) async fn compute_versions(
+    mut draft: Draft,
+    namespace: &Namespace,
+    blocks: &mut [BlockInfo],
+) -> Result<Draft> {
+    let (bytes, namespace) = (draft.lens().map(|len| len as usize).sum::<usize>(), namespace.digest());
+    let hashers = bytes.div_ceil(MAX_CHUNK_BYTES / 2).clamp(1, MAX_HASHERS);
+    let runs = blocks.chunks_mut(blocks.len().div_ceil(hashers).max(1)).map(|blocks| {
+        let (mut run, mut named) = (draft.take_front(blocks.len()), blocks.to_vec());
+        let hashing = reading(run.lens().fold(0, u32::saturating_add), move || {
+            for (block, bytes) in named.iter_mut().zip(run.blocks_mut()) {
+                block.version = Version::under(namespace, block.key.as_bytes(), bytes);
+            }
+            (run, named)
+        });
+        async move {
+            let (run, mut named) = hashing.await?;
+            blocks.swap_with_slice(&mut named);
+            Ok::<_, Error>(run)
+        }
+    });
+    try_join_all(runs).await?.into_iter().for_each(|run| draft.append(run));
+    Ok(draft)
 }
 
 /// Runs a job that reads `bytes`.

@@ -1,0 +1,193 @@
+//! Requests from one of an engine's several ranks.
+//!
+//! A block is the parts of all ranks, end to end in their order. The ranks each make the same call with their own
+//! parts, and the node makes one ordinary request of them. Reading needs no request of its own: a rank takes its part
+//! out of each block of an ordinary view.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Request, SessionRequest};
+use crate::{BlockInfo, Error, Key, Namespace, Result, SessionId};
+
+/// The most ranks that share a record.
+pub const MAX_RANKS: u32 = 64;
+
+/// One rank's share of every block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(u32, u32)")]
+pub struct Part {
+    rank: u32,
+    ranks: u32,
+}
+
+/// What all ranks ask together.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JointRequest {
+    /// Answers a handle, which is the same for all ranks.
+    Open(Opening),
+    /// Is answered once every rank has asked the same, and alike for all.
+    Write(JointWrite),
+}
+
+/// A call that gives a handle.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Opening {
+    /// As [`SessionRequest::Open`].
+    Open(SessionId, Option<FetchLimit>),
+    /// As [`SessionRequest::Fork`].
+    Fork(Fork),
+}
+
+/// A step in storing blocks.
+///
+/// New blocks have the lengths of one part, and their versions are ignored. Those that lie in a view are given whole.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JointWrite {
+    /// Sets aside room for blocks whose parts have these lengths. The offsets in the answer are those of whole blocks.
+    Reserve(Destination, Vec<u32>),
+    /// Answered by [`Response::Appended`](super::Response::Appended).
+    Append(Append),
+    /// Answers the version that each key then has.
+    Put(Put),
+}
+
+/// Tells the node which of the ranks' calls belong together.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Destination {
+    /// An append.
+    Session(SessionId),
+    /// A put, with its last key. Ranks that have found different prefixes still agree on that.
+    Keys(Namespace, Option<Key>),
+}
+
+impl Part {
+    /// That of an engine with one rank.
+    pub const WHOLE: Self = Self { rank: 0, ranks: 1 };
+
+    /// Checks that there is such a rank.
+    pub fn new(rank: u32, ranks: u32) -> Result<Self> {
+        if !(1..=MAX_RANKS).contains(&ranks) {
+            return Err(Error::Invalid(format!("a cache has 1 to {MAX_RANKS} ranks, not {ranks}")));
+        }
+        if rank >= ranks {
+            return Err(Error::Invalid(format!("there is no rank {rank} among {ranks}: the first is 0")));
+        }
+        Ok(Self { rank, ranks })
+    }
+
+    /// Its place among the ranks.
+    pub fn rank(self) -> usize {
+        self.rank as usize
+    }
+
+    /// How many parts a block has.
+    pub fn ranks(self) -> usize {
+        self.ranks as usize
+    }
+
+    /// Where it lies in a block of `len` bytes.
+    #[inline]
+    pub fn within(self, len: usize) -> Range<usize> {
+        match self {
+            Self::WHOLE => 0..len,
+            _ => len * self.rank() / self.ranks()..len * (self.rank() + 1) / self.ranks(),
+        }
+    }
+
+    /// The length of a block whose parts have `len` bytes each, if a block may be that long.
+    pub fn block_len(self, len: usize) -> Result<u32> {
+        BlockInfo::check_len(len.saturating_mul(self.ranks()))
+    }
+}
+
+impl TryFrom<(u32, u32)> for Part {
+    type Error = Error;
+
+    fn try_from((rank, ranks): (u32, u32)) -> Result<Self> {
+        Self::new(rank, ranks)
+    }
+}
+
+impl Opening {
+    /// The session whose handle it gives.
+    pub fn session(&self) -> SessionId {
+        match self {
+            Self::Open(session, _) => session.clone(),
+            Self::Fork(fork) => {
+                SessionId { name: fork.child.clone(), namespace: fork.parent.namespace.clone() }
+            }
+        }
+    }
+}
+
+impl From<Opening> for Request {
+    fn from(opening: Opening) -> Self {
+        Self::Session(match opening {
+            Opening::Open(session, limit) => SessionRequest::Open(session, limit),
+            Opening::Fork(fork) => SessionRequest::Fork(fork),
+        })
+    }
+}
+
+impl From<JointWrite> for Request {
+    fn from(write: JointWrite) -> Self {
+        match write {
+            JointWrite::Reserve(to, lens) => {
+                Self::Reserve(lens, to.session().cloned(), Some(to.namespace().clone()))
+            }
+            JointWrite::Append(append) => Self::Session(SessionRequest::Append(append)),
+            JointWrite::Put(put) => Self::Keys(KeyRequest::Put(put)),
+        }
+    }
+}
+
+impl JointRequest {
+    /// What the rank with `part` sends. An engine's only rank has nobody to wait for.
+    pub fn by(self, part: Part) -> Request {
+        match (part, self) {
+            (Part::WHOLE, Self::Open(opening)) => opening.into(),
+            (Part::WHOLE, Self::Write(write)) => write.into(),
+            (_, request) => Request::Joint(part, request),
+        }
+    }
+}
+
+impl JointWrite {
+    /// Where its blocks go.
+    pub fn destination(&self) -> Destination {
+        match self {
+            Self::Reserve(destination, _) => destination.clone(),
+            Self::Append(append) => Destination::Session(append.session.clone()),
+            Self::Put(put) => {
+                Destination::Keys(put.namespace.clone(), put.new.blocks.last().map(|block| block.key.clone()))
+            }
+        }
+    }
+
+    /// The blocks that it stores.
+    pub fn new_blocks(&self) -> Option<&NewBlocks> {
+        match self {
+            Self::Reserve(..) => None,
+            Self::Append(Append { new, .. }) | Self::Put(Put { new, .. }) => Some(new),
+        }
+    }
+}
+
+impl Destination {
+    /// That of the blocks.
+    pub fn namespace(&self) -> &Namespace {
+        match self {
+            Self::Session(SessionId { namespace, .. }) | Self::Keys(namespace, _) => namespace,
+        }
+    }
+
+    /// The session, if it is one.
+    pub fn session(&self) -> Option<&SessionId> {
+        match self {
+            Self::Session(session) => Some(session),
+            Self::Keys(..) => None,
+        }
+    }
+}

@@ -1,0 +1,341 @@
+//! An engine's ranks share one record, and no fault of one rank gives another a block that not all have written.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::{join_all, try_join_all};
+use rand::{random_bool, random_range};
+use tensorkeel_client::{Blocks, Bytes, Cache, Client, Error, Key, Session};
+use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, key, story};
+use tensorkeel_simkernel::Host;
+use tokio::time::{Instant, sleep, timeout};
+
+const RANKS: u32 = 4;
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// The lengths of parts that travel in their calls, and that are written in place. Both end inside a cache line.
+const SIZES: [usize; 2] = [40, 40_008];
+
+async fn connect(host: usize, rank: u32) -> Result<Cache> {
+    let client = Client::connect(format!("/run/host-{host}")).await?;
+    Ok(client.with_timeout(TIMEOUT).cache(NAMESPACE)?.for_rank(rank, RANKS)?)
+}
+
+async fn engine(host: usize) -> Result<Vec<Cache>> {
+    try_join_all((0..RANKS).map(|rank| connect(host, rank))).await
+}
+
+/// One rank after the other, in any order.
+async fn open(engine: &[Cache], name: &str) -> Result<Vec<Session>> {
+    let (mut handles, first) = (Vec::new(), random_range(0..engine.len()));
+    for cache in engine.iter().cycle().skip(first).take(engine.len()) {
+        handles.push(cache.open(name).await?);
+    }
+    handles.rotate_right(first);
+    Ok(handles)
+}
+
+fn parts(rank: usize, numbers: Range<u64>, len: usize) -> Vec<(Key, Bytes)> {
+    numbers.map(|number| (key(number), block(number << 8 | rank as u64, len).1)).collect()
+}
+
+fn keys(numbers: Range<u64>) -> Vec<Key> {
+    numbers.map(key).collect()
+}
+
+fn contents(view: &Blocks) -> Vec<(Key, Bytes)> {
+    view.iter().map(|it| (Key::new(it.key()).unwrap(), it.data().to_vec().into())).collect()
+}
+
+async fn append(handles: &[Session], numbers: Range<u64>, len: usize) -> Vec<Result<(), Error>> {
+    let append = async |(rank, handle): (_, &Session)| {
+        handle.append(parts(rank, numbers.clone(), len)).await.map(drop)
+    };
+    join_all(handles.iter().enumerate().map(append)).await
+}
+
+fn all_stored(outcomes: Vec<Result<(), Error>>) -> Result<()> {
+    Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
+}
+
+async fn expect(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize) -> Result<()> {
+    for (rank, cache) in engine.iter().enumerate() {
+        let view = cache.read(name).await?;
+        view.verify()?;
+        ensure!(
+            view.missed() == 0 && contents(&view) == parts(rank, numbers.clone(), len),
+            "rank {rank} has {view:?}"
+        );
+    }
+    Ok(())
+}
+
+/// Gives how many blocks each rank has found.
+async fn take_turn(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize) -> Result<Vec<u32>> {
+    let take = async |(rank, cache): (_, &Cache)| {
+        let (turn, mut all) = (cache.turn(name).await?, parts(rank, numbers.clone(), len));
+        let found = turn.resolve(&keys(numbers.clone())[..]).await?;
+        let new = all.split_off(found.len() as usize);
+        ensure!(contents(&found) == all, "rank {rank} has found other bytes");
+        turn.append(found.len(), new).await?;
+        Ok(found.len())
+    };
+    try_join_all(engine.iter().enumerate().map(take)).await
+}
+
+#[test]
+fn ranks_make_as_many_commits_as_one() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        for len in SIZES {
+            let mut commits = Vec::new();
+            for (first, engine) in [(len as u64, vec![sim.cache(0)]), (len as u64 + 100, engine(0).await?)] {
+                let name = format!("agent-{first}");
+                take_turn(&engine, &name, first..first + 2, len).await?;
+                sim.rest(2).await;
+                let turn = async {
+                    drop(append(&open(&engine, &name).await.unwrap(), first + 2..first + 4, len).await)
+                };
+                commits.push(sim.work_during(turn).await.commits);
+                expect(&engine, &name, first..first + 4, len).await?;
+            }
+            ensure!(commits[0] > 0 && commits[1] <= commits[0], "one rank and several commit {commits:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn parts_come_back_from_the_drives_and_join_a_session_by_their_keys() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        let (first, second) = (engine(0).await?, engine(1).await?);
+        for len in SIZES {
+            let (at, name) = (len as u64, format!("agent-{len}"));
+            let put = |(rank, cache)| Cache::put(cache, parts(rank, at..at + 6, len));
+            let versions = try_join_all(first.iter().enumerate().map(put)).await?;
+            ensure!(versions.iter().all(|it| *it == versions[0]));
+            sim.rest(10).await;
+            sim.flush_memory().await?;
+
+            ensure!(take_turn(&second, &name, at..at + 4, len).await? == [4; RANKS as usize]);
+            ensure!(take_turn(&second, &name, at..at + 9, len).await? == [6; RANKS as usize]);
+            expect(&first, &name, at..at + 9, len).await?;
+            ensure!(second[1].resolve_exact(&keys(at..at + 6), &versions[0]).await?.len() == 6);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn ranks_that_disagree_store_nothing() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(3)).await;
+        let engine = engine(0).await?;
+        for len in SIZES {
+            let (handles, began) = (open(&engine, "agent").await?, Instant::now());
+            let with_last = async |last| {
+                let (mut outcomes, own) =
+                    tokio::join!(append(&handles[..3], 0..2, len), handles[3].append(last));
+                outcomes.push(own.map(drop));
+                outcomes.into_iter()
+            };
+            ensure!(with_last(parts(3, 1..3, len)).await.all(|it| matches!(it, Err(Error::Conflict(_)))));
+            ensure!(with_last(parts(3, 0..3, len)).await.all(|it| matches!(it, Err(Error::Unavailable(_)))));
+            for other in SIZES {
+                ensure!(
+                    with_last(parts(3, 0..2, other + 1)).await.all(|it| matches!(it, Err(Error::Invalid(_))))
+                );
+            }
+            let put = |(rank, cache)| Cache::put(cache, parts(rank, rank as u64 / 3..3, len));
+            let puts = join_all(engine.iter().enumerate().map(put)).await;
+            ensure!(puts.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))));
+            ensure!(began.elapsed() < TIMEOUT / 2, "they have waited for their timeout");
+            expect(&engine, "agent", 0..0, len).await?;
+            ensure!(engine[0].prefix_len(&keys(0..3)).await? == 0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_between_two_ranks_appends_refuses_both() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (here, there) = (engine(0).await?, engine(1).await?);
+        for len in SIZES {
+            let name = format!("agent-{len}");
+            let handles = open(&here, &name).await?;
+            all_stored(append(&handles, 0..2, len).await)?;
+            let late = async {
+                sleep(TIMEOUT / 10).await;
+                sim.cache(2).move_to(&name, "host-1").await.unwrap();
+                handles[3].append(parts(3, 2..4, len)).await.map(drop)
+            };
+            let (early, late) = tokio::join!(append(&handles[..3], 2..4, len), late);
+            ensure!(early.iter().chain([&late]).all(|it| matches!(it, Err(Error::Moved(_)))), "{early:?}");
+            all_stored(append(&open(&there, &name).await?, 2..5, len).await)?;
+            expect(&here, &name, 0..5, len).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(3)).await;
+        let mut engine = engine(0).await?;
+        for (number, len) in SIZES.into_iter().cycle().take(8).enumerate() {
+            let name = format!("agent-{number}");
+            let alone = append(&open(&engine[..3], &name).await?, 0..2, len).await;
+            ensure!(alone.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{alone:?}");
+            let handles = open(&engine, &name).await?;
+            all_stored(append(&handles, 0..2, len).await)?;
+
+            engine[3] = connect(0, 3).await?;
+            let restart = async {
+                sleep(TIMEOUT / 10).await;
+                engine[3].open(&name).await
+            };
+            let (waiting, restarted) = tokio::join!(append(&handles[..3], 2..4, len), restart);
+            ensure!(waiting.iter().all(|it| matches!(it, Err(Error::Moved(_)))), "{waiting:?}");
+            let handles = [open(&engine[..3], &name).await?, vec![restarted?]].concat();
+            all_stored(append(&handles, 2..4, len).await)?;
+            expect(&engine, &name, 0..4, len).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn every_rank_learns_that_an_unconfirmed_append_has_landed() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let handles = open(&engine(0).await?, "agent").await?;
+        sim.harm_links(&[1, 2], &[0], LinkFault::Slow(Duration::from_millis(200)));
+        let hasty = Vec::from_iter(handles.iter().map(|it| it.with_timeout(Duration::from_millis(50))));
+        ensure!(append(&hasty, 0..2, 40).await.iter().all(|it| matches!(it, Err(Error::Unconfirmed(_)))));
+        sim.heal();
+        sim.rest(2).await;
+        // From here on only the handles can know their length.
+        sim.cache(0).free("agent").await?;
+        for handle in &handles {
+            let view = handle.resolve().await?;
+            ensure!(view.len() + view.missed() == 2, "a rank counts {view:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_killed_rank_leaves_no_memory_and_no_call_behind() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let engine = engine(0).await?;
+        for (victim, len) in [0, 3].into_iter().flat_map(|victim| SIZES.map(|len| (victim, len))) {
+            let first = (len + 10 * victim) as u64;
+            let rank = Host::add().spawn("rank", move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                runtime.block_on(async {
+                    let cache = connect(0, victim as u32).await.unwrap().with_timeout(100 * TIMEOUT);
+                    drop(cache.put(parts(victim, first..first + 2, len)).await);
+                });
+            });
+            sim.rest(1).await;
+            rank.pause();
+            let used = async || Ok::<_, Error>(sim.client(0).status().await?.used_bytes);
+            let put = |(rank, cache)| Cache::put(cache, parts(rank, first..first + 2, len));
+            let before = used().await?;
+            if len == SIZES[1] {
+                let others = join_all(engine.iter().enumerate().filter(|it| it.0 != victim).map(put)).await;
+                ensure!(others.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{others:?}");
+                ensure!(used().await? > before, "the paused rank may still write there");
+            }
+            rank.kill();
+            sim.rest(1).await;
+            ensure!(used().await? == before && engine[0].prefix_len(&[key(first)]).await? == 0);
+            try_join_all(engine.iter().enumerate().map(put)).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn erratic_ranks_never_mix_two_attempts() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let engines = [engine(0).await?, engine(1).await?];
+        let mut stored = 0;
+        // All attempts have the same keys, and each has bytes of its own.
+        let sent = |attempt: usize, rank| parts(attempt << 16 | rank, 0..2, SIZES[attempt / 8 % 2]);
+        for attempt in 0..120 {
+            let engine = &engines[usize::from(random_bool(0.2))];
+            let patience =
+                || Duration::from_micros(if random_bool(0.1) { random_range(0..3000) } else { 9_000_000 });
+            let lag = || {
+                sleep(Duration::from_micros(random_range(0..if random_bool(0.03) { 3_000_000 } else { 500 })))
+            };
+            let write = async |(rank, cache): (_, &Cache)| {
+                lag().await;
+                let handle = cache.open("agent").await?;
+                lag().await;
+                handle.replace_from(0, sent(attempt, rank)).await
+            };
+            let ranks = join_all(engine.iter().enumerate().map(|it| timeout(patience(), write(it))));
+            let disturb = async {
+                if random_bool(0.15) {
+                    lag().await;
+                    drop(sim.cache(2).move_to("agent", &sim.name(random_range(0..3))).await);
+                }
+            };
+            let (outcomes, ()) = tokio::join!(ranks, disturb);
+            sleep(Duration::from_millis(20)).await;
+            let Ok(views) = try_join_all(engine.iter().map(|cache| cache.read("agent"))).await else {
+                continue;
+            };
+            let has = |it| views.iter().enumerate().all(|(rank, view)| contents(view) == sent(it, rank));
+            ensure!(
+                views.iter().all(Blocks::is_empty) || (0..=attempt).rev().any(has),
+                "{attempt} has mixed parts"
+            );
+            for outcome in outcomes.iter().flatten() {
+                match outcome {
+                    Err(Error::Unconfirmed(_)) => {}
+                    Ok(_) => ensure!(has(attempt), "{attempt} was acknowledged, and is not there"),
+                    Err(error) => ensure!(error.is_retryable() && !has(attempt), "{attempt}: {error}"),
+                }
+            }
+            stored += usize::from(has(attempt));
+        }
+        ensure!(stored >= 40, "only {stored} attempts were stored");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_sessions_policy_cools_a_host_with_several_ranks() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        let engines = try_join_all((0..4).map(engine)).await?;
+        let mut homes = Vec::from_iter((0..48).map(|number| if number < 30 { 0 } else { 1 + number % 3 }));
+        let (began, mut len) = (Instant::now(), 0);
+        while began.elapsed() < Duration::from_secs(40) {
+            len += 1;
+            for (first, home) in (0..).step_by(1000).zip(&mut homes) {
+                let name = format!("agent-{first}");
+                // A router knows nothing of ranks.
+                if let Ok(node) = sim.cache(1).home(&name).await {
+                    *home = node.as_str().trim_start_matches("host-").parse()?;
+                }
+                if let Err(error) = take_turn(&engines[*home], &name, first..first + len, SIZES[0]).await {
+                    ensure!(error.downcast_ref().is_some_and(Error::is_retryable), error);
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        let hot = homes.iter().filter(|&&home| home == 0).count();
+        ensure!(hot <= 20, "host-0 keeps {hot} of its 30 conversations");
+        Ok(())
+    });
+}

@@ -1,0 +1,93 @@
+"""An engine's ranks share one record for each conversation."""
+
+import os
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import pytest
+import tensorkeel as tk
+from support import KIB, MIB, Contents, fresh, holds, retried, until
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+RANKS = 8
+
+
+def engine(cluster: tk.LocalCluster, host: int, namespace: str, ranks: int = RANKS) -> list[tk.Cache]:
+    return [cluster.connect(host).cache(namespace, rank=rank, ranks=ranks) for rank in range(ranks)]
+
+
+def together(call: Callable[[T], R], ranks: Iterable[T]) -> list[R]:
+    with ThreadPoolExecutor(RANKS) as pool:
+        return list(pool.map(call, ranks))
+
+
+def take_turn(caches: list[tk.Cache], name: str, length: int) -> None:
+    keys = [f"{name}/{position}".encode() for position in range(length)]
+    turns = [cache.turn(name) for cache in caches]
+    found = min(len(turn.resolve(keys)) for turn in turns)
+
+    def append(rank: int) -> None:
+        turns[rank].append(keys[found:], [key.ljust(KIB, bytes([rank])) for key in keys[found:]], at=found)
+
+    together(append, range(len(caches)))
+
+
+@pytest.mark.parametrize("size", [3, 4 * KIB, 100 * KIB + 1, MIB])
+def test_each_rank_gets_its_own_parts_on_another_host(
+    shared_cluster: tk.LocalCluster, namespace: str, size: int
+) -> None:
+    keys = fresh(3).keys
+    parts = [Contents(keys, [os.urandom(size) for _ in keys]) for _ in range(RANKS)]
+    sessions = [cache.open("agent") for cache in engine(shared_cluster, 0, namespace)]
+
+    versions = together(lambda rank: sessions[rank].append(*parts[rank]), range(RANKS))
+
+    assert versions == [versions[0]] * RANKS
+    for cache, part in zip(engine(shared_cluster, 1, namespace), parts, strict=True):
+        assert holds(cache.read("agent", verify=True), part)
+        assert holds(cache.resolve(keys, versions[0]), part)
+    # Half as many ranks each have two neighbouring parts.
+    for rank, cache in enumerate(engine(shared_cluster, 2, namespace, RANKS // 2)):
+        pairs = zip(parts[2 * rank].buffers, parts[2 * rank + 1].buffers, strict=True)
+        assert holds(cache.read("agent"), Contents(keys, [one + other for one, other in pairs]))
+    cache.free("agent")
+
+
+def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:
+    first, second = engine(shared_cluster, 0, namespace, 2)
+    contents = fresh(2)
+    with pytest.raises((tk.Unavailable, tk.Unconfirmed)):
+        first.put(*contents, timeout=0.2)
+    assert len(first.resolve(contents.keys)) == len(second.resolve(contents.keys)) == 0
+
+
+@pytest.mark.parametrize(("rank", "ranks"), [(1, 1), (8, 8), (0, 0), (-1, 2), (0, 65), (0, 1 << 40)])
+def test_a_rank_that_cannot_exist_is_refused(client: tk.Client, rank: int, ranks: int) -> None:
+    with pytest.raises(ValueError, match=r"\d"):
+        client.cache("model", rank=rank, ranks=ranks)
+
+
+def test_parts_that_exceed_a_block_are_refused_without_the_other_ranks(client: tk.Client) -> None:
+    with pytest.raises(ValueError, match="a block has"):
+        client.cache("model", rank=0, ranks=64).put(*fresh(1, MIB + 1))
+
+
+def test_a_drain_keeps_each_conversation_on_one_host() -> None:
+    names = [f"agent-{number}" for number in range(8)]
+    with tk.LocalCluster(hosts=6, memory="16MiB", metadata_members=1) as cluster:
+        caches, operator = engine(cluster, 0, "model"), cluster.connect(1)
+        for name in names:
+            retried(lambda: take_turn(caches, name, 4))  # noqa: B023 (it is called at once)
+
+        retried(lambda: operator.drain("host-0"))
+        until(lambda: retried(lambda: operator.remains("host-0"))["drained"])
+
+        caches = engine(cluster, 1, "model")
+        for name in names:
+            homes = {cache.home(name) for cache in caches}
+            assert len(homes) == 1 and homes != {"host-0"}
+            for rank, cache in enumerate(caches):
+                assert [block.data[-1] for block in cache.read(name)] == [rank] * 4
