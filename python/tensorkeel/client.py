@@ -22,9 +22,9 @@ class Client(ClientHandle):
     def cache(self, namespace: str, *, rank: int = 0, ranks: int = 1) -> Cache:
         """The caches of one namespace, which should name model, weight version, dtype and layout.
 
-        An engine's ``ranks`` on this host share each session and each block. A block is their parts end to end,
-        all of one length, and each ``rank`` gives and gets only its own. Every rank must make each open, turn,
-        fork, append and put. The last two return once all have, and otherwise raise `Unavailable`.
+        An engine's ``ranks`` on this host share each session and each block. A block is their parts end to
+        end, all of one length, and each ``rank`` gives and gets only its own. Every rank must make each
+        open, turn, fork, append and put. The last two return once all have, or else raise `Unavailable`.
         """
         return Cache(self._native.cache(namespace, rank, ranks))
 

@@ -88,6 +88,7 @@ def test_a_drain_keeps_each_conversation_on_one_host() -> None:
         caches = engine(cluster, 1, "model")
         for name in names:
             homes = {cache.home(name) for cache in caches}
-            assert len(homes) == 1 and homes != {"host-0"}
+            assert len(homes) == 1
+            assert homes != {"host-0"}
             for rank, cache in enumerate(caches):
                 assert [block.data[-1] for block in cache.read(name)] == [rank] * 4

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    Attachment, JointWrite, KeyRequest, MAX_CALL_BLOCKS, Put, Query, Request, Response,
+    Attachment, JointRequest, JointWrite, MAX_CALL_BLOCKS, Put, Query, Request, Response, Search,
 };
 use tensorkeel_core::{Error, Key, Name, Namespace, Result, SessionId, Version};
 
@@ -75,19 +75,23 @@ impl Cache {
 
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
     pub fn stream(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Stream> {
-        let request = Request::Keys(KeyRequest::Stream(self.query(keys, versions)?, self.client.fetch_limit));
+        let request = self.search(Search::Stream(self.query(keys, versions)?, self.client.fetch_limit));
         Ok(Stream::new(self.client.clone(), self.namespace().clone(), request))
     }
 
     /// How many blocks [`Self::resolve`] would give now. It moves no payload and pins nothing.
     pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
-        let request = Request::Keys(KeyRequest::PrefixLen(self.query(keys, None)?));
+        let request = self.search(Search::PrefixLen(self.query(keys, None)?));
         answered!(self.client.call(request, Effect::Reads).await?, Response::Count(blocks) => blocks)
     }
 
     async fn resolve_query(&self, query: Query) -> Result<Blocks> {
-        let request = KeyRequest::Resolve(query, self.client.fetch_limit);
-        self.client.view(self.namespace(), Request::Keys(request)).await
+        let request = Search::Resolve(query, self.client.fetch_limit);
+        self.client.view(self.namespace(), self.search(request)).await
+    }
+
+    fn search(&self, search: Search) -> Request {
+        JointRequest::Search(search).by(self.client.part)
     }
 
     pub(crate) fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {

@@ -1,14 +1,13 @@
 //! Requests from one of an engine's several ranks.
 //!
 //! A block is the parts of all ranks, end to end in their order. The ranks each make the same call with their own
-//! parts, and the node makes one ordinary request of them. Reading needs no request of its own: a rank takes its part
-//! out of each block of an ordinary view.
+//! parts, and the node makes one ordinary request of them. A rank takes its part out of each block of an ordinary view.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Request, SessionRequest};
+use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Query, Request, SessionRequest};
 use crate::{BlockInfo, Error, Key, Namespace, Result, SessionId};
 
 /// The most ranks that share a record.
@@ -29,6 +28,19 @@ pub enum JointRequest {
     Open(Opening),
     /// Is answered once every rank has asked the same, and alike for all.
     Write(JointWrite),
+    /// Is answered alike for the ranks that ask it at about the same moment.
+    Search(Search),
+}
+
+/// The [`KeyRequest`]s that look for blocks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Search {
+    /// As [`KeyRequest::Resolve`].
+    Resolve(Query, Option<FetchLimit>),
+    /// As [`KeyRequest::Stream`].
+    Stream(Query, Option<FetchLimit>),
+    /// As [`KeyRequest::PrefixLen`].
+    PrefixLen(Query),
 }
 
 /// A call that gives a handle.
@@ -143,12 +155,31 @@ impl From<JointWrite> for Request {
     }
 }
 
+impl Search {
+    /// What it looks for.
+    pub fn query(&self) -> &Query {
+        let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = self;
+        query
+    }
+}
+
+impl From<Search> for KeyRequest {
+    fn from(search: Search) -> Self {
+        match search {
+            Search::Resolve(query, limit) => Self::Resolve(query, limit),
+            Search::Stream(query, limit) => Self::Stream(query, limit),
+            Search::PrefixLen(query) => Self::PrefixLen(query),
+        }
+    }
+}
+
 impl JointRequest {
     /// What the rank with `part` sends. An engine's only rank has nobody to wait for.
     pub fn by(self, part: Part) -> Request {
         match (part, self) {
             (Part::WHOLE, Self::Open(opening)) => opening.into(),
             (Part::WHOLE, Self::Write(write)) => write.into(),
+            (Part::WHOLE, Self::Search(search)) => Request::Keys(search.into()),
             (_, request) => Request::Joint(part, request),
         }
     }

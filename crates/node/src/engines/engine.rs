@@ -63,9 +63,20 @@ pub(super) struct Grants {
 /// See [`Engine::share_fate`].
 pub(crate) struct SharedFate<'a>(&'a Engine, u64);
 
+/// An engine for which another may copy a view.
+pub(crate) struct Viewer(Rc<Permit>);
+
+/// A view on its way to another engine, with the rest of its stream.
+pub(crate) struct ViewCopy {
+    view: View,
+    chunks: Vec<Chunk>,
+    guard: Rc<dyn Any>,
+    backlog: Option<Rc<Backlog>>,
+}
+
 struct Pin {
     chunks: Vec<Chunk>,
-    guard: Box<dyn Any>,
+    guard: Rc<dyn Any>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
     /// What follows, if this is the last view so far of a stream.
@@ -135,7 +146,7 @@ impl Engine {
         self.pins.update(|pins| pins + 1);
         self.grants.borrow_mut().pins.insert(
             id,
-            Pin { chunks, guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None },
+            Pin { chunks, guard: Rc::new(guard), _charge, count: self.pins.clone(), backlog: None },
         );
         Ok(id)
     }
@@ -160,6 +171,27 @@ impl Engine {
             shed: false,
             stale: false,
         })
+    }
+
+    pub(crate) fn viewer(&self) -> Viewer {
+        Viewer(self.permit.clone())
+    }
+
+    /// Copies a `view` that has been pinned since this task last waited.
+    pub(crate) fn copy_view(&self, view: &View, Viewer(permit): Viewer) -> ViewCopy {
+        let Pin { chunks, guard, backlog, .. } = &self.grants.borrow().pins[&view.pin];
+        let backlog = backlog.as_ref().map(|backlog| backlog.branch(permit));
+        ViewCopy { view: view.clone(), chunks: chunks.clone(), guard: guard.clone(), backlog }
+    }
+
+    pub(crate) fn pin_copy(&self, ViewCopy { view, chunks, guard, backlog }: ViewCopy) -> Result<View> {
+        let pin = self.pin_chunks(chunks, guard, view.bytes)?;
+        self.follow_with(pin, backlog);
+        Ok(View { pin, ..view })
+    }
+
+    fn follow_with(&self, pin: PinId, backlog: Option<Rc<Backlog>>) {
+        self.grants.borrow_mut().pins.get_mut(&pin).expect("it was just pinned").backlog = backlog;
     }
 
     /// Runs `fetch`, which gives up by a deadline of its own, and pins the first blocks that it pushes.
@@ -378,10 +410,7 @@ impl Engine {
     async fn view_from(&self, backlog: Rc<Backlog>) -> Result<View> {
         let Batch { parts, missed, arriving, is_stale, guard } = backlog.take().await?;
         let view = self.view(parts, guard)?;
-        if arriving > 0 {
-            self.grants.borrow_mut().pins.get_mut(&view.pin).expect("it was just pinned").backlog =
-                Some(backlog);
-        }
+        self.follow_with(view.pin, (arriving > 0).then_some(backlog));
         Ok(View { missed: missed.blocks, shed: missed.is_shed, arriving, stale: is_stale, ..view })
     }
 

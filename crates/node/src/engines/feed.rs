@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 
 use super::account::{Charge, Permit};
 
-/// Where a fetch puts consecutive blocks. Once the engine has lost interest, they are dropped.
-pub(crate) struct Feed(Weak<Backlog>);
+/// Where a fetch puts consecutive blocks, for one engine or for its ranks. Once all have lost interest, they are dropped.
+pub(crate) struct Feed(Rc<RefCell<Vec<Weak<Backlog>>>>);
 
 /// What has arrived and has not been handed over yet. It counts against the engine's quota.
 pub(super) struct Backlog {
@@ -27,10 +27,11 @@ pub(super) struct Backlog {
     end: OnceCell<Result<Missed>>,
     changed: Notify,
     guard: Guard,
+    feed: Feed,
 }
 
 /// What the fetch has left to last as long as any of its views.
-type Guard = Rc<OnceCell<Box<dyn Any>>>;
+type Guard = Rc<OnceCell<Rc<dyn Any>>>;
 
 /// The makings of one view.
 pub(super) struct Batch {
@@ -58,41 +59,67 @@ impl Missed {
 impl Feed {
     /// Adds the blocks that follow those before.
     pub(crate) fn push(&self, chunk: &Chunk, blocks: Range<u32>) {
-        let Some(backlog) = self.0.upgrade().filter(|backlog| backlog.end.get().is_none()) else { return };
-        match backlog.permit.charge(chunk.bytes().into()) {
-            Ok(charge) => {
-                backlog.awaited.update(|awaited| awaited.saturating_sub(blocks.len() as u32));
-                backlog.parts.borrow_mut().push((chunk.clone(), blocks, charge));
+        self.update(|backlog| {
+            if backlog.end.get().is_some() {
+                return;
             }
-            Err(error) => drop(backlog.end.set(Err(error))),
-        }
-        backlog.changed.notify_one();
+            match backlog.permit.charge(chunk.bytes().into()) {
+                Ok(charge) => {
+                    backlog.awaited.update(|awaited| awaited.saturating_sub(blocks.len() as u32));
+                    backlog.parts.borrow_mut().push((chunk.clone(), blocks.clone(), charge));
+                }
+                Err(error) => drop(backlog.end.set(Err(error))),
+            }
+        });
     }
 
     /// Every view from now on is marked stale.
     pub(crate) fn mark_stale(&self) {
-        self.0.upgrade().inspect(|backlog| backlog.is_stale.set(true));
+        self.update(|backlog| backlog.is_stale.set(true));
     }
 
     /// Nothing follows. Success says how many blocks were missed, and what is to last as long as the views.
     pub(crate) fn end(self, outcome: Result<(Missed, impl Any)>) {
-        let Some(backlog) = self.0.upgrade() else { return };
-        let missed = outcome.map(|(missed, guard)| {
-            backlog.guard.get_or_init(|| Box::new(guard));
-            missed
+        let outcome = outcome.map(|(missed, guard)| (missed, Rc::new(guard)));
+        self.update(|backlog| {
+            let missed = outcome.clone().map(|(missed, guard)| {
+                backlog.guard.get_or_init(|| guard);
+                missed
+            });
+            backlog.end.get_or_init(|| missed);
         });
-        backlog.end.get_or_init(|| missed);
-        backlog.changed.notify_one();
+    }
+
+    fn update(&self, change: impl Fn(&Backlog)) {
+        for backlog in self.0.borrow().iter().filter_map(Weak::upgrade) {
+            change(&backlog);
+            backlog.changed.notify_one();
+        }
     }
 }
 
 impl Backlog {
     /// Both ends, for about `wanted` blocks.
     pub(super) fn new(permit: Rc<Permit>, wanted: u32) -> (Rc<Self>, Feed) {
-        let (parts, is_stale, end, changed, guard) = Default::default();
-        let this = Rc::new(Self { permit, parts, awaited: Cell::new(wanted), is_stale, end, changed, guard });
-        let feed = Feed(Rc::downgrade(&this));
-        (this, feed)
+        let feed = Feed(Rc::default());
+        (Self::of(&feed, permit, wanted), feed)
+    }
+
+    /// Another engine's backlog of the same feed. This one must have been emptied just now.
+    pub(super) fn branch(&self, permit: Rc<Permit>) -> Rc<Self> {
+        assert!(self.parts.borrow().is_empty(), "the branch would lack blocks");
+        let branch = Self::of(&self.feed, permit, self.awaited.get());
+        branch.is_stale.set(self.is_stale.get());
+        self.end.get().into_iter().for_each(|end| drop(branch.end.set(end.clone())));
+        branch
+    }
+
+    fn of(Feed(all): &Feed, permit: Rc<Permit>, wanted: u32) -> Rc<Self> {
+        let ((parts, is_stale, end, changed, guard), feed) = (Default::default(), Feed(all.clone()));
+        let this =
+            Rc::new(Self { permit, parts, awaited: Cell::new(wanted), is_stale, end, changed, guard, feed });
+        all.borrow_mut().push(Rc::downgrade(&this));
+        this
     }
 
     /// Waits for a block or for the end, and takes all that is here then. A failure comes after the blocks before it.

@@ -4,6 +4,7 @@
 //! that all of those ranks get the same answer. A call that the other ranks do not join by its deadline writes nothing.
 
 mod opens;
+mod searches;
 mod writes;
 
 use std::rc::Rc;
@@ -13,19 +14,21 @@ use tensorkeel_core::engine::{JointRequest, Part, Request, Response};
 use tokio::time::Instant;
 
 use self::opens::Opens;
+use self::searches::Searches;
 use self::writes::Writes;
 use crate::engines::Engine;
 use crate::sessions::Sessions;
 
 pub(crate) struct Ranks {
     opens: Rc<Opens>,
+    searches: Searches,
     writes: Writes,
 }
 
 impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>) -> Self {
         let opens = Opens::new(sessions);
-        Self { writes: Writes::new(opens.clone()), opens }
+        Self { writes: Writes::new(opens.clone()), opens, searches: Searches::default() }
     }
 
     /// Answers one rank. For one of the ranks it has `serve` answer the request of them all.
@@ -45,6 +48,7 @@ impl Ranks {
                 };
                 self.opens.open(part, opening, deadline, open).await
             }
+            JointRequest::Search(search) => self.searches.search(engine, part, search, deadline, serve).await,
             JointRequest::Write(write) => self.writes.write(engine, part, write, deadline, serve).await,
         }
     }

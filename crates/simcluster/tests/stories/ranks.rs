@@ -93,9 +93,7 @@ fn ranks_make_as_many_commits_as_one() {
                 let name = format!("agent-{first}");
                 take_turn(&engine, &name, first..first + 2, len).await?;
                 sim.rest(2).await;
-                let turn = async {
-                    drop(append(&open(&engine, &name).await.unwrap(), first + 2..first + 4, len).await)
-                };
+                let turn = async { drop(take_turn(&engine, &name, first..first + 4, len).await.unwrap()) };
                 commits.push(sim.work_during(turn).await.commits);
                 expect(&engine, &name, first..first + 4, len).await?;
             }
@@ -336,6 +334,39 @@ fn the_sessions_policy_cools_a_host_with_several_ranks() {
         }
         let hot = homes.iter().filter(|&&home| home == 0).count();
         ensure!(hot <= 20, "host-0 keeps {hot} of its 30 conversations");
+        Ok(())
+    });
+}
+
+#[test]
+fn ranks_share_a_stream_whichever_of_them_leaves_it() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--link-rate=20000000")).await;
+        let (writers, len) = (engine(0).await?, SIZES[1]);
+        for at in 0..12 {
+            let after = u64::checked_sub(at, 1).map(key);
+            let put = |(rank, cache)| Cache::put_after(cache, after.clone(), parts(rank, at..at + 1, len));
+            try_join_all(writers.iter().enumerate().map(put)).await?;
+        }
+        for leaver in 0..RANKS as usize {
+            let read = async |(rank, cache): (_, &Cache)| {
+                let (mut stream, mut batches) = (cache.stream(&keys(0..14), None)?, Vec::new());
+                while let Some(batch) = stream.next().await? {
+                    if rank == leaver {
+                        ensure!(batch.arriving() > 0, "it has come in one batch");
+                        return Ok(());
+                    }
+                    batches.push(batch);
+                }
+                ensure!(batches.iter().flat_map(contents).eq(parts(rank, 0..12, len)));
+                ensure!(batches.last().unwrap().missed() == 2);
+                Ok(())
+            };
+            let readers = engine(1 + leaver).await?;
+            try_join_all(readers.iter().enumerate().map(read)).await?;
+            sim.rest(1).await;
+            ensure!(sim.client(1 + leaver).status().await?.pins == 0);
+        }
         Ok(())
     });
 }
