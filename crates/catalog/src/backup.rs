@@ -220,7 +220,11 @@ impl Catalog {
             model.versions.retain(|_, upload| upload.state != UploadState::Open);
             Ok((keys.model_name(record)?, model))
         };
-        let models = under(&records, keys.models()).map(model).collect::<Result<_>>()?;
+        let mut models: BTreeMap<_, _> = under(&records, keys.models()).map(model).collect::<Result<_>>()?;
+        for record in under(&records, keys.retirements()) {
+            let (model, version) = keys.retired_name(record)?;
+            models.entry(model).or_default().recall(version, decode(record)?);
+        }
         let rules = under(&records, keys.rules()).next().map(|record| record.value.clone());
         Ok(Backup { census, rules, models, uploads, placement_groups })
     }
@@ -307,8 +311,13 @@ impl Catalog {
 
     fn records_of(&self, backup: &Backup) -> impl Iterator<Item = (Bytes, Bytes)> {
         let rules = backup.rules.iter().map(|rules| (self.keys.rules(), rules.clone()));
-        let models =
-            backup.models.iter().map(|(name, model)| (self.keys.model(name), encode_model(name, model)));
+        let models = backup.models.iter().flat_map(|(name, whole)| {
+            let mut model = whole.clone();
+            whole.retired.keys().for_each(|version| model.archive(version));
+            self.archived(name, whole, &model)
+                .into_iter()
+                .chain([(self.keys.model(name), encode_model(name, &model))])
+        });
         let uploads = backup.uploads.iter().map(|upload| (self.keys.upload(upload.id), encode(upload)));
         let placement_groups = backup
             .placement_groups

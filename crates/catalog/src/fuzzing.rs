@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::weights::{PlacementGroup, Upload};
+use tensorkeel_core::weights::{PlacementGroup, Retirement, Upload};
 use tensorkeel_core::{Member, ShardConfig};
 
 use crate::DEFAULT_PREFIX;
@@ -17,5 +17,6 @@ pub fn read_record(bytes: &[u8]) {
     let record = KeyValue { key: [&keys.models(), bytes].concat().into(), mod_revision: 1, value };
     let _ = (keys.parse(&[&keys.map(), bytes].concat()), keys.model_name(&record), Founding::find(&record));
     let _ = (decode::<Member>(&record), decode::<ShardConfig>(&record), decode::<Rules>(&record));
+    let _ = (keys.retired_name(&record), decode::<Retirement>(&record));
     let _ = (decode_model(&record), decode::<Upload>(&record), decode::<PlacementGroup>(&record));
 }

@@ -14,6 +14,7 @@
 //! | `absent/<node key>` | a member from before a restore, until it joins or is forgotten | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
+//! | `weights/r/<model>@<version>` | what the name of a deleted version means | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
 //! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
 //!
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tensorkeel_core::weights::{ModelName, PlacementGroupId, UploadId};
+use tensorkeel_core::weights::{ModelName, PlacementGroupId, UploadId, VersionName};
 use tensorkeel_core::{NodeKey, ShardId};
 use tensorkeel_stored::Unreadable;
 
@@ -144,6 +145,22 @@ impl Keys {
     pub(crate) fn model_name(&self, record: &KeyValue) -> Result<ModelName> {
         let name = ModelName::new(&String::from_utf8_lossy(&record.key[self.models().len()..]));
         name.map_err(|error| CatalogError::Invalid(format!("etcd holds a stray key: {error}")))
+    }
+
+    pub(crate) fn retirements(&self) -> Bytes {
+        self.key(format_args!("weights/r/"))
+    }
+
+    pub(crate) fn retirement(&self, model: &ModelName, version: &VersionName) -> Bytes {
+        self.key(format_args!("weights/r/{model}@{version}"))
+    }
+
+    /// The names in a key under [`Self::retirements`].
+    pub(crate) fn retired_name(&self, record: &KeyValue) -> Result<(ModelName, VersionName)> {
+        let text = String::from_utf8_lossy(&record.key[self.retirements().len()..]);
+        let names =
+            text.split_once('@').and_then(|(model, version)| model.parse().ok().zip(version.parse().ok()));
+        names.ok_or_else(|| unreadable(record, Unreadable::malformed("its key names no version")))
     }
 
     pub(crate) fn uploads(&self) -> Bytes {

@@ -5,6 +5,7 @@
 //! failed may still land later. No record hangs on an etcd lease, because etcd revokes healthy leases
 //! when its own members pause. A store that has lost writes is refused: see [`Watermark`].
 
+mod archive;
 mod backup;
 mod error;
 mod etcd;

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::weights::{
-    Model, Moment, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState, VersionName,
+    Model, Moment, PlacementGroup, PlacementGroupId, Retirement, Upload, UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{
     ConfigId, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols, ShardConfig,
@@ -191,6 +191,28 @@ impl Record for Model {
 
 fn version_names(model: &Model) -> BTreeSet<&VersionName> {
     model.versions.keys().chain(model.retired.keys()).collect()
+}
+
+impl Record for Retirement {
+    type Head = stored::Retirement;
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { manifest, at: Moment { era, generation } } = *self;
+        (
+            stored::Retirement {
+                manifest: manifest.into(),
+                deletion_era: era,
+                deletion_generation: generation,
+            },
+            (),
+        )
+    }
+
+    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        let at = Moment { era: head.deletion_era, generation: head.deletion_generation };
+        Ok(Self { manifest: head.manifest.into(), at })
+    }
 }
 
 impl Record for Upload {

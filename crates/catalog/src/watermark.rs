@@ -197,8 +197,12 @@ impl Catalog {
             return Ok(true);
         }
         let (models, none) = (self.models().await?, Model::default());
-        let is_lost = |(name, known)| !models.get(name).unwrap_or(&none).follows(&read(known));
-        Ok(mark.is_in_doubt() || reply.revision < mark.revision || mark.models.iter().any(is_lost))
+        for (name, known) in &mark.models {
+            if !self.has_kept(name, models.get(name).unwrap_or(&none), &read(known)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(mark.is_in_doubt() || reply.revision < mark.revision)
     }
 
     /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
@@ -256,7 +260,9 @@ impl Catalog {
         if floor == record.map(|record| &record.value) {
             return Ok(model);
         }
-        if floor.is_some_and(|floor| !model.follows(&read(floor))) {
+        if let Some(floor) = floor
+            && !self.has_kept(name, &model, &read(floor)).await?
+        {
             return Err(self
                 .condemn(format!("it has lost a change of {name} that this node has seen"))
                 .await);

@@ -79,7 +79,8 @@ impl Catalog {
         let keys = &self.keys;
         let (uploads, placement_groups) = match only {
             Some(id) => (keys.upload(id), keys.placement_groups(id)),
-            None => (keys.uploads(), keys.all_placement_groups()),
+            // The models have them too, without all the tombstones.
+            None => (keys.models(), keys.all_placement_groups()),
         };
         let reads = [uploads.clone(), placement_groups.clone(), keys.members(), keys.all_absent()]
             .map(Op::get_prefix);
@@ -87,8 +88,11 @@ impl Catalog {
             self.transact(reads.into_iter().chain([Op::get(keys.cluster())]).collect()).await?.records;
         let mut shipments = BTreeMap::new();
         for record in under(&records, uploads) {
-            let upload: Upload = decode(record)?;
-            if upload.state == UploadState::Saved {
+            let uploads: Vec<Upload> = match only {
+                Some(_) => vec![decode(record)?],
+                None => decode_model(record)?.versions.into_values().collect(),
+            };
+            for upload in uploads.into_iter().filter(|upload| upload.state == UploadState::Saved) {
                 shipments.insert(upload.id, Shipment { upload, placement_groups: Vec::new() });
             }
         }
@@ -126,6 +130,7 @@ impl Catalog {
 
         let key = self.keys.model(name);
         let mut writes = vec![Op::put(key.clone(), encode_model(name, after))];
+        writes.extend(self.archived(name, before, after).into_iter().map(|(key, value)| Op::put(key, value)));
         for upload in uploads {
             writes.push(Op::put(self.keys.upload(upload.id), encode(upload)));
             if upload.state == UploadState::Deleted {

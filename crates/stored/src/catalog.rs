@@ -76,6 +76,17 @@ pub struct Model {
     pub aliases: Vec<(String, String)>,
 }
 
+/// A deleted version that has left its model's record.
+#[derive(Serialize, Deserialize)]
+pub struct Retirement {
+    /// What its name means.
+    pub manifest: Blob,
+    /// As in the [`ModelTail`].
+    pub deletion_era: u32,
+    /// So is this.
+    pub deletion_generation: u64,
+}
+
 /// One attempt to save a version.
 #[derive(Serialize, Deserialize)]
 pub struct Upload {
@@ -131,7 +142,7 @@ pub struct Backup {
     pub members: Vec<Member>,
     /// The whole record of the [`Rules`].
     pub rules: Option<Vec<u8>>,
-    /// By their names.
+    /// By their names, each with all its [`Retirement`]s taken back in.
     pub models: Vec<(String, Model)>,
     /// All but the open ones.
     pub uploads: Vec<Upload>,

@@ -12,4 +12,6 @@ mod record;
 pub use blob::{Blob, BlobHasher, CHUNK_BYTES, ChunkHashes, Hash, MAX_BLOB_BYTES};
 pub use manifest::{MAX_MANIFEST_BYTES, MAX_SHARDS, Manifest, Shard};
 pub use name::{ModelName, ShardName, VersionName};
-pub use record::{Located, Model, Moment, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
+pub use record::{
+    Located, Model, Moment, PlacementGroup, PlacementGroupId, Retirement, Upload, UploadId, UploadState,
+};

@@ -15,7 +15,8 @@ pub struct Model {
     pub generation: u64,
     /// The versions that are saved or being published.
     pub versions: BTreeMap<VersionName, Upload>,
-    /// The manifests of deleted versions, whose names may never mean anything else.
+    /// The manifests of deleted versions, whose names may never mean anything else. Later writes *archive* them: each
+    /// becomes a [`Retirement`] under a key of its own, so that this record does not grow with the model's history.
     pub retired: BTreeMap<VersionName, Blob>,
     /// Each alias names a saved version.
     pub aliases: BTreeMap<VersionName, VersionName>,
@@ -32,6 +33,15 @@ pub struct Moment {
     pub generation: u64,
 }
 
+/// What is kept for ever of a version that was deleted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Retirement {
+    /// What its name means.
+    pub manifest: Blob,
+    /// When it was deleted, or the default if that is unknown.
+    pub at: Moment,
+}
+
 impl Model {
     /// The saved version that has this name or alias.
     pub fn resolve(&self, name: &VersionName) -> Option<&Upload> {
@@ -40,6 +50,8 @@ impl Model {
     }
 
     /// Whether this can be what has become of `earlier`. If not, the store has forgotten a write.
+    ///
+    /// What has been [archived since](Self::archived_since) must have been [recalled](Self::recall).
     pub fn follows(&self, earlier: &Self) -> bool {
         let keeps = |name| self.meaning_of(name) == earlier.meaning_of(name);
         let mut names = earlier.versions.keys().chain(earlier.retired.keys());
@@ -48,13 +60,45 @@ impl Model {
                 && names.all(|name| earlier.meaning_of(name).is_none() || keeps(name))
     }
 
+    /// The names that have a meaning in `earlier`, and none in this record.
+    pub fn archived_since(&self, earlier: &Self) -> Vec<VersionName> {
+        let is_gone =
+            |name: &&VersionName| earlier.meaning_of(name).is_some() && self.meaning_of(name).is_none();
+        earlier.versions.keys().chain(earlier.retired.keys()).filter(is_gone).cloned().collect()
+    }
+
+    /// The deleted versions that this record still has.
+    pub fn retirements(&self) -> impl Iterator<Item = (&VersionName, Retirement)> {
+        let at = |version| self.deleted_at(version).unwrap_or_default();
+        self.retired
+            .iter()
+            .map(move |(version, &manifest)| (version, Retirement { manifest, at: at(version) }))
+    }
+
+    /// Leaves out `version` if it is deleted. Whoever stores the record must then store its [`Retirement`].
+    pub fn archive(&mut self, version: &VersionName) {
+        if self.retired.remove(version).is_some() {
+            self.deletions.remove(version);
+        }
+    }
+
+    /// Takes back in what was archived. Whatever the record says of that version is later.
+    pub fn recall(&mut self, version: VersionName, Retirement { manifest, at }: Retirement) {
+        if self.meaning_of(&version).is_none() {
+            self.retired.insert(version.clone(), manifest);
+        }
+        if at != Moment::default() {
+            self.deletions.entry(version).or_insert(at);
+        }
+    }
+
     /// The manifest that `version` means for ever, once it has been saved.
     fn meaning_of(&self, version: &VersionName) -> Option<Blob> {
         let saved = self.versions.get(version).filter(|upload| upload.state == UploadState::Saved);
         saved.map(|upload| upload.manifest).or(self.retired.get(version).copied())
     }
 
-    /// When `version` was last deleted, if it ever was.
+    /// When `version` was last deleted, unless it never was or that is archived.
     pub fn deleted_at(&self, version: &VersionName) -> Option<Moment> {
         self.deletions.get(version).copied().or(self.retired.contains_key(version).then(Moment::default))
     }

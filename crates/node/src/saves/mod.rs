@@ -135,11 +135,12 @@ impl Saves {
     /// If its name is an alias now, that counts as a deletion at this moment.
     pub(crate) async fn ended_at(
         &self,
-        model: &ModelName,
+        name: &ModelName,
         version: &VersionName,
         deadline: Instant,
     ) -> Result<Option<Moment>> {
-        let model = within(deadline, self.models.read(model)).await??;
+        let model = within(deadline, self.models.read(name)).await??;
+        let model = within(deadline, self.models.with_archived(name, &model, version)).await??;
         let is_alias = model.aliases.contains_key(version);
         Ok(if is_alias { Some(self.models.moment_of(&model)) } else { model.deleted_at(version) })
     }

@@ -71,6 +71,7 @@ impl Models {
                 (model, before, generation, Edit::Delete(upload, self.catalog.era()))
             }
         };
+        within(deadline, self.check_name(&name, &before, &edit)).await??;
         let Some(next) = edit.apply(&name, &before)?.or_else(|| edit.fence(&before)) else {
             return Ok(Response::Done);
         };
@@ -128,6 +129,7 @@ impl Models {
         let mut before = self.read(name).await?;
         for race in 0..EDIT_RACES {
             let (edit, began) = (edit()?, Instant::now());
+            self.check_name(name, &before, &edit).await?;
             let next = edit.apply(name, &before)?.or_else(|| edit.fence(&before).filter(|_| race == 0));
             let Some(next) = next else { return Ok(Some(before)) };
             let swap = self.catalog.swap_model(name, &before, &next.model, &next.uploads, holders);
@@ -151,6 +153,21 @@ impl Models {
         let model = self.catalog.model(name).await.map_err(failed)?;
         self.remember(name, &model);
         Ok(model)
+    }
+
+    pub(super) async fn with_archived(
+        &self,
+        name: &ModelName,
+        model: &Model,
+        version: &VersionName,
+    ) -> Result<Model> {
+        self.catalog.with_archived(name, model, std::slice::from_ref(version)).await.map_err(failed)
+    }
+
+    /// Fails if `edit` would give another meaning to a name that is archived.
+    async fn check_name(&self, name: &ModelName, before: &Model, edit: &Edit) -> Result<()> {
+        let Some(version) = edit.new_name(before) else { return Ok(()) };
+        edit.apply(name, &self.with_archived(name, before, version).await?).map(drop)
     }
 
     pub(super) async fn shipment(&self, id: UploadId) -> Result<Option<Shipment>> {

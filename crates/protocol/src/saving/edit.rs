@@ -6,8 +6,10 @@
 use tensorkeel_core::weights::{Model, ModelName, Moment, Upload, UploadState, VersionName};
 use tensorkeel_core::{Error, Result};
 
-/// The most versions, deleted versions and aliases of one model. It keeps the record under etcd's request limit.
+/// The most versions and aliases that one model has at a time. It keeps the record under etcd's request limit.
 pub const MAX_MODEL_NAMES: usize = 4000;
+/// How many deleted versions one write archives. Release 0.1.0 has left thousands, and etcd allows 128 operations.
+const MAX_ARCHIVED: usize = 64;
 /// What loads get when they name no version.
 const DEFAULT_ALIAS: &str = "latest";
 
@@ -69,13 +71,24 @@ impl Edit {
         if next.model == *before {
             return Ok(None);
         }
+        before.retired.keys().take(MAX_ARCHIVED).for_each(|version| next.model.archive(version));
         if names(&next.model) > MAX_MODEL_NAMES.max(names(before)) {
             return Err(Error::Full(format!(
-                "{name} has used {MAX_MODEL_NAMES} names; continue as another model"
+                "{name} has {MAX_MODEL_NAMES} versions and aliases; delete some"
             )));
         }
         next.model.generation += 1;
         Ok(Some(next))
+    }
+
+    /// The name that it would add to `before`. The edit must also apply once that name's archived meaning is recalled.
+    pub fn new_name(&self, before: &Model) -> Option<&VersionName> {
+        let name = match self {
+            Self::Begin(upload) => &upload.version,
+            Self::Alias { alias, .. } => alias,
+            Self::Commit(_) | Self::Abandon(_) | Self::Delete(..) => return None,
+        };
+        before.resolve(name).is_none().then_some(name)
     }
 
     /// What to write before telling a caller that the edit is in effect, when it was so in the first record read.
@@ -187,7 +200,9 @@ mod tests {
         let name = "smol".parse().unwrap();
         let Some(edited) = edit.apply(&name, model)? else { return Ok(Vec::new()) };
         assert_eq!(edited.model.generation, model.generation + 1);
-        *model = edited.model;
+        let before = std::mem::replace(model, edited.model);
+        before.retirements().for_each(|(version, it)| model.recall(version.clone(), it));
+        assert!(model.follows(&before));
         assert_eq!(edit.apply(&name, model), Ok(None));
         Ok(edited.uploads.iter().map(|upload| (upload.id.0, upload.state)).collect())
     }
@@ -218,6 +233,23 @@ mod tests {
         );
         let only_deletion = Moment { era: 7, generation: 3 };
         assert_eq!(model.deleted_at(&"1".parse().unwrap()), Some(only_deletion));
+    }
+
+    #[test]
+    fn a_record_that_is_full_of_deleted_versions_takes_more_and_shrinks() {
+        let retired = (0..MAX_MODEL_NAMES).map(|it| (format!("old-{it}").parse().unwrap(), Blob::of(b"")));
+        let mut model = Model { generation: 1, retired: retired.collect(), ..Model::default() };
+
+        for step in 0..2 * MAX_MODEL_NAMES as u64 {
+            let upload = upload(step, &step.to_string(), "a");
+            for edit in
+                [Edit::Begin(upload.clone()), Edit::Commit(upload.clone()), Edit::Delete(upload.clone(), 0)]
+            {
+                model = edit.apply(&upload.model, &model).unwrap().unwrap().model;
+            }
+        }
+
+        assert_eq!((names(&model), model.deletions.len()), (1, 1));
     }
 
     #[test]

@@ -16,4 +16,5 @@ mod ranks;
 mod scale;
 mod seats;
 mod simulator;
+mod training;
 mod weights;
