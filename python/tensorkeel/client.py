@@ -78,6 +78,13 @@ class Client(ClientHandle):
         """Deletes a version that no alias names, or an unfinished upload. Engines that have it keep it."""
         self._native.delete_version(model, version, timeout).wait()
 
+    def prune(self, model: str, *, keep_last: int, timeout: float | None = None) -> list[str]:
+        """Deletes the versions that were saved before the last ``keep_last``, and returns their names.
+
+        It spares those that an alias names, and those that are open or rolled out on a node that answers.
+        """
+        return self._native.prune(model, keep_last, timeout).wait()
+
     def arena(self, *, timeout: float | None = None) -> _native.Arena:
         """Where blocks and weights lie in this process, for `tensorkeel.engines.dma`. A restart moves it."""
         return self._native.arena(timeout).wait()

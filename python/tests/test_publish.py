@@ -118,6 +118,20 @@ def test_an_alias_moves_and_a_version_is_deleted(
         client.publish(model, "1", {"a": b"other contents"})
 
 
+def test_a_prune_keeps_the_last_versions(client: tk.Client, model: str) -> None:
+    for step in range(8, 12):
+        client.publish(model, str(step), {"a": b"%d" % step})
+    for count in [0, -1]:
+        with pytest.raises(ValueError, match=r"at least|a number"):
+            client.prune(model, keep_last=count)
+
+    assert client.prune(model, keep_last=2) == ["8", "9"]
+
+    assert [it["version"] for it in client.models() if it["model"] == model] == ["10", "11"]
+    with pytest.raises(tk.Miss):
+        client.prune(model + "-mistyped", keep_last=2)
+
+
 def test_an_interrupted_publish_is_invisible_and_resumes(client: tk.Client, model: str) -> None:
     files = {f"{number}.bin": os.urandom(MIB) for number in range(32)}
 

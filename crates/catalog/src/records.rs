@@ -141,7 +141,9 @@ impl Record for Model {
     type Tail = stored::ModelTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { generation, versions, retired, aliases, deletions } = self;
+        let Self { generation, versions, retired, aliases, deletions, saved_in } = self;
+        let names = version_names(self).into_iter().filter(|_| !saved_in.is_empty());
+        let save_generations = names.map(|name| saved_in.get(name).copied().unwrap_or(0)).collect();
         let names = version_names(self).into_iter().filter(|_| !deletions.is_empty());
         let moments = names.map(|name| deletions.get(name).copied().unwrap_or_default());
         let (deletion_eras, deletion_generations) = moments.map(|it| (it.era, it.generation)).unzip();
@@ -158,7 +160,7 @@ impl Record for Model {
                 .map(|(alias, version)| (alias.to_string(), version.to_string()))
                 .collect(),
         };
-        (head, stored::ModelTail { deletion_eras, deletion_generations })
+        (head, stored::ModelTail { deletion_eras, deletion_generations, save_generations })
     }
 
     fn load(head: Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
@@ -174,18 +176,22 @@ impl Record for Model {
                 head.aliases.iter().map(|(alias, it)| Ok((alias.parse()?, it.parse()?))).collect(),
             )?,
             deletions: BTreeMap::new(),
+            saved_in: BTreeMap::new(),
         };
-        let (stored::ModelTail { deletion_eras, deletion_generations }, names) =
+        let (stored::ModelTail { deletion_eras, deletion_generations, save_generations }, names) =
             (tail, version_names(&model));
         if deletion_eras.len() != deletion_generations.len()
             || ![0, names.len()].contains(&deletion_eras.len())
+            || ![0, names.len()].contains(&save_generations.len())
         {
-            return Err(Unreadable::malformed("its deletions do not match its versions"));
+            return Err(Unreadable::malformed("its columns do not match its versions"));
         }
         let moments = deletion_eras.into_iter().zip(deletion_generations);
         let moments = moments.map(|(era, generation)| Moment { era, generation });
+        let saved_in =
+            names.iter().copied().cloned().zip(save_generations).filter(|(_, it)| *it > 0).collect();
         let deletions = names.into_iter().cloned().zip(moments).filter(|(_, it)| it.generation > 0).collect();
-        Ok(Self { deletions, ..model })
+        Ok(Self { deletions, saved_in, ..model })
     }
 }
 

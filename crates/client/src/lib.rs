@@ -32,6 +32,7 @@ mod operator;
 mod payload;
 mod pins;
 mod policies;
+mod pruning;
 mod publish;
 mod session;
 mod shedding;

@@ -4,14 +4,14 @@ use std::path::PathBuf;
 
 use futures::channel::oneshot;
 use futures::future::{Either, select};
-use pyo3::exceptions::PyTypeError;
+use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyMapping, PyString};
 use serde_json::{Value, json};
 use tensorkeel_client::{Bytes, Progress, Source};
 use tensorkeel_core::weights::{Upload, UploadState};
 
-use crate::arguments::{Timeout, bytes_of};
+use crate::arguments::{Count, Timeout, bytes_of};
 use crate::call::Call;
 use crate::client::{Client, Json};
 use crate::errors::OrRaise;
@@ -84,6 +84,13 @@ impl Client {
     fn delete_version(&self, model: String, version: String, timeout: Timeout) -> PyResult<Call> {
         let client = self.within(timeout)?;
         Ok(Call::done(async move { client.delete_version(&model, &version).await }))
+    }
+
+    fn prune(&self, model: String, keep_last: Count, timeout: Timeout) -> PyResult<Call> {
+        let client = self.within(timeout)?;
+        let keep_last =
+            keep_last.0.try_into().map_err(|_| PyValueError::new_err("keep_last must be at least 1"))?;
+        Ok(Call::new(async move { client.prune(&model, keep_last).await.map(Json) }))
     }
 }
 

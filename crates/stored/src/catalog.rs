@@ -168,7 +168,7 @@ pub struct FoundingTail {
 
 /// The tail of a [`Model`]. Its columns have a row for each of its versions, deleted or not, in the order of their names.
 ///
-/// They are empty if no deletion is recorded.
+/// A column is empty if it records nothing.
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct ModelTail {
     /// The cluster's era at the version's last deletion.
@@ -177,6 +177,9 @@ pub struct ModelTail {
     /// The generation of the record that made that deletion, or zero if none is recorded.
     #[prost(uint64, repeated, tag = "2")]
     pub deletion_generations: Vec<u64>,
+    /// The generation that made the version visible, or zero if it is not saved or none is recorded.
+    #[prost(uint64, repeated, tag = "3")]
+    pub save_generations: Vec<u64>,
 }
 
 /// The tail of a [`Backup`].

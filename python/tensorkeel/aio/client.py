@@ -58,6 +58,10 @@ class Client(ClientHandle):
         """See `tensorkeel.Client.delete_version`."""
         await complete(self._native.delete_version(model, version, timeout))
 
+    async def prune(self, model: str, *, keep_last: int, timeout: float | None = None) -> list[str]:
+        """See `tensorkeel.Client.prune`."""
+        return await complete(self._native.prune(model, keep_last, timeout))
+
     async def arena(self, *, timeout: float | None = None) -> _native.Arena:
         """See `tensorkeel.Client.arena`."""
         return await complete(self._native.arena(timeout))

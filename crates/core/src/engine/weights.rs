@@ -1,5 +1,7 @@
 //! Getting a model's weights into memory: for the caller, or on other nodes ahead of their engines.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
@@ -18,6 +20,8 @@ pub enum WeightsRequest {
     Declare(Selection, Vec<Name>),
     /// Ends declarations. Answered by [`WeightsResponse::Rollout`].
     Withdraw(Selection, Vec<Name>),
+    /// Asks these nodes, or all, which versions of a model they need. Answered by [`WeightsResponse::InUse`].
+    InUse(ModelName, Option<Vec<Name>>),
 }
 
 /// Some or all shards of a version.
@@ -40,6 +44,8 @@ pub enum WeightsResponse {
     Places(Vec<Vec<Piece>>),
     /// How each node stands.
     Rollout(Rollout),
+    /// The versions that an engine has open, or that are declared, on any node that has answered.
+    InUse(BTreeSet<VersionName>),
 }
 
 /// Shards that are pinned until [`super::Request::Release`] or the engine's death.

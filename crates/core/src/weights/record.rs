@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub struct Model {
     pub aliases: BTreeMap<VersionName, VersionName>,
     /// When each version was last deleted, even if it has been published again. Release 0.1.0 did not record that.
     pub deletions: BTreeMap<VersionName, Moment>,
+    /// The generation in which each saved version became visible. Release 0.1.0 did not record that either.
+    pub saved_in: BTreeMap<VersionName, u64>,
 }
 
 /// A point in a model's history. A restore takes the record back to an earlier generation, but never its moments.
@@ -101,6 +104,16 @@ impl Model {
     /// When `version` was last deleted, unless it never was or that is archived.
     pub fn deleted_at(&self, version: &VersionName) -> Option<Moment> {
         self.deletions.get(version).copied().or(self.retired.contains_key(version).then(Moment::default))
+    }
+
+    /// The saved versions that no alias names, and that are known to be older than `keep_last` others. Oldest first.
+    pub fn superseded(&self, keep_last: NonZeroU32) -> Vec<VersionName> {
+        let saved = self.versions.values().filter(|it| it.state == UploadState::Saved);
+        let mut saved = Vec::from_iter(saved.map(|it| (self.saved_in.get(&it.version), &it.version)));
+        saved.sort_unstable();
+        let oldest_kept = saved.iter().nth_back(keep_last.get() as usize - 1).and_then(|it| it.0);
+        saved.retain(|&(age, version)| age < oldest_kept && self.aliases_of(version).next().is_none());
+        saved.into_iter().map(|(_, version)| version.clone()).collect()
     }
 
     /// The aliases that name `version`.

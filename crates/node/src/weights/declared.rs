@@ -68,6 +68,11 @@ impl Declared {
         Self { path, entries: Mutex::new(entries), pending, changed }
     }
 
+    /// The versions that are declared, whether or not they are open yet.
+    pub(super) async fn keys(&self) -> Vec<Key> {
+        self.entries.lock().await.keys().cloned().collect()
+    }
+
     /// Bounded, because operators repeat their requests while an earlier one is stuck.
     async fn lock(&self) -> Result<MutexGuard<'_, Entries>> {
         let busy = |_| Error::Unavailable("the node is busy with another declaration".into());
@@ -162,7 +167,7 @@ async fn remove(
 
 /// Opens what was declared before a restart. No version waits for another.
 pub(super) async fn restore(weights: Rc<Weights>) {
-    let keys = Vec::from_iter(weights.declared.entries.lock().await.keys().cloned());
+    let keys = weights.declared.keys().await;
     join_all(keys.iter().map(|key| reopen(&weights, key))).await;
 }
 
@@ -217,7 +222,7 @@ pub(super) async fn follow_deletions(weights: Rc<Weights>) {
 
 /// Returns whether the metadata store has answered for every declaration.
 async fn withdraw_deleted(weights: &Weights) -> bool {
-    let keys = Vec::from_iter(weights.declared.entries.lock().await.keys().cloned());
+    let keys = weights.declared.keys().await;
     let withdraw = async |key @ (model, version): &Key| {
         let ended_at = weights.saves.ended_at(model, version, Instant::now() + OPEN_TIME).await?;
         // It is compared only now, since it may have been made again while the answer was on its way.

@@ -14,8 +14,10 @@ mod relay;
 mod rollout;
 mod scrub;
 mod spread;
+mod usage;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
@@ -23,7 +25,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
-use tensorkeel_core::weights::{Blob, Located, Manifest, Moment, Shard, ShardName, VersionName};
+use tensorkeel_core::weights::{Blob, Located, Manifest, ModelName, Moment, Shard, ShardName, VersionName};
 use tensorkeel_core::{Digest, Error, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
@@ -61,6 +63,7 @@ pub(crate) struct Weights {
     stalled_for_good: Notify,
     declared: Declared,
     orders: Rc<Calls<(Order, Selection, Moment), LoadProgress>>,
+    usage: Rc<Calls<ModelName, BTreeSet<VersionName>>>,
 }
 
 /// Some shards of a version, which are kept, and loaded if need be, until this is dropped.
@@ -109,6 +112,7 @@ impl Weights {
             stalled_for_good: Notify::new(),
             declared: Declared::new(&config.data_dir),
             orders: Calls::new(links.clone(), Channel::Rollouts),
+            usage: Calls::new(links.clone(), Channel::WeightsInUse),
         });
         let this = weights.clone();
         weights.links.subscribe(Channel::Weights, move |from, message| this.handle_message(from, message));
@@ -122,6 +126,11 @@ impl Weights {
         weights
             .orders
             .serve(move |(order, selection, at), _| rollout::obey(this.clone(), order, selection, at));
+        let this = weights.clone();
+        weights.usage.serve(move |model, _| {
+            let this = this.clone();
+            async move { Ok(usage::here(&this, &model).await) }
+        });
         tokio::task::spawn_local(declared::follow_deletions(weights.clone()));
         weights
     }
@@ -157,6 +166,9 @@ impl Weights {
                 WeightsResponse::Opened(Opened { pin: engine.pin(opening, bytes)?, version, stale, shards })
             }
             WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
+            WeightsRequest::InUse(model, nodes) => {
+                WeightsResponse::InUse(usage::gather(self, &model, nodes.as_deref()).await?)
+            }
             WeightsRequest::Declare(selection, nodes) => WeightsResponse::Rollout(
                 rollout::give(self, Order::Declare, selection, nodes, deadline).await?,
             ),

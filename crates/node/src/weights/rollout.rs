@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::{Weights, declared};
 
 /// How long one busy node holds up the news of the others. It goes on with its order regardless.
-const ANSWER_TIME: Duration = Duration::from_secs(2);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(2);
 
 /// What one node is asked to do with a selection, which names a version and never an alias.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -189,7 +189,7 @@ impl Spread {
         self.wants.borrow().iter().fold(ShardSet::default(), |all, want| all.union(&want.shards))
     }
 
-    fn wanted_by_version(&self) -> BTreeMap<(ModelName, VersionName), ShardSet> {
+    pub(super) fn wanted_by_version(&self) -> BTreeMap<(ModelName, VersionName), ShardSet> {
         let mut versions = BTreeMap::<_, ShardSet>::new();
         for want in self.wants.borrow().iter() {
             let shards = versions.entry(want.name.clone()).or_default();

@@ -52,6 +52,7 @@ impl Edit {
         };
         match self {
             Self::Begin(upload) => next.begin(upload)?,
+            Self::Commit(upload) if state_of(upload) == Some(UploadState::Saved) => {}
             Self::Commit(upload) if state_of(upload).is_some() => next.set(upload, UploadState::Saved),
             Self::Commit(Upload { version, .. }) => {
                 let what = format!("{name}@{version} was deleted or replaced while it was being published");
@@ -128,6 +129,7 @@ impl Edited {
     fn set(&mut self, upload: &Upload, state: UploadState) {
         if state == UploadState::Saved {
             self.model.retired.remove(&upload.version);
+            self.model.saved_in.insert(upload.version.clone(), self.model.generation + 1);
         }
         let upload = Upload { state, ..upload.clone() };
         self.model.versions.insert(upload.version.clone(), upload.clone());
@@ -142,6 +144,7 @@ impl Edited {
         if held.state == UploadState::Saved {
             // Nodes answer from memory while etcd is away, which is right only if names never change meaning.
             self.model.retired.insert(version.clone(), held.manifest);
+            self.model.saved_in.remove(version);
         }
         self.uploads.push(Upload { state: UploadState::Deleted, ..held });
         Ok(())
@@ -250,6 +253,21 @@ mod tests {
         }
 
         assert_eq!((names(&model), model.deletions.len()), (1, 1));
+    }
+
+    #[test]
+    fn a_version_of_unknown_age_is_superseded_only_by_later_ones_and_a_repeat_makes_none_younger() {
+        let (mut model, two) = (Model::default(), 2.try_into().unwrap());
+        (1..=3).for_each(|id| save(&mut model, &upload(id, &id.to_string(), "a")));
+        model.saved_in.clear();
+        save(&mut model, &upload(9, "9", "a"));
+        apply(&mut model, Edit::Begin(upload(4, "open", "a"))).unwrap();
+        assert_eq!(model.superseded(two), []);
+
+        (10..12).for_each(|id| save(&mut model, &upload(id, &id.to_string(), "a")));
+        apply(&mut model, Edit::Commit(upload(1, "1", "a"))).unwrap();
+
+        assert_eq!(model.superseded(two), ["1", "2", "3", "9"].map(|it| it.parse().unwrap()));
     }
 
     #[test]

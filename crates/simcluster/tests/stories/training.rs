@@ -1,8 +1,10 @@
 //! A model that gets new versions for ever.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use tensorkeel_catalog::Backup;
-use tensorkeel_client::{Client, Error, Source};
+use tensorkeel_client::{Client, Error, Name, Source};
 use tensorkeel_simcluster::{Shape, Sim, story};
 
 const MODEL: &str = "org/policy";
@@ -51,5 +53,79 @@ fn deleted_versions_leave_the_record_and_keep_their_meaning_even_after_a_restore
             (0..3).for_each(|host| sim.restart(host));
         }
         Ok(())
+    });
+}
+
+async fn prune(client: &Client, keep_last: u32) -> Result<Vec<String>> {
+    Ok(client.prune(MODEL, keep_last.try_into()?).await?.iter().map(ToString::to_string).collect())
+}
+
+#[test]
+fn a_prune_spares_what_is_named_open_or_rolled_out_and_goes_on_beside_a_dead_host() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        sim.lose_power(3);
+        let (client, nodes) =
+            (sim.client(0).with_timeout(Duration::from_secs(30)), [Name::new(&sim.name(2))?]);
+        for step in 5..12 {
+            publish(&client, step, step).await?;
+        }
+        client.alias(MODEL, "stable", Some("5")).await?;
+        let open = sim.client(1).weights(MODEL, "6").await?;
+        for version in ["5", "7", "8"] {
+            client.declare(MODEL, version, None, &nodes).await?;
+        }
+        assert_eq!(prune(&client, 2).await?, ["9"]);
+
+        drop(open);
+        let withdrawn = client.withdraw_older(MODEL, &"7".parse()?, 1.try_into()?, &nodes).await?;
+
+        assert_eq!(Vec::from_iter(withdrawn.iter().map(|it| it.version.as_str())), ["8"]);
+        sim.rest(1).await;
+        assert_eq!(prune(&client, 1).await?, ["6", "8", "10"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn prunes_beside_a_trainer_and_each_other_leave_exactly_the_last_versions() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let clients = [0, 1, 2].map(|host| sim.client(host));
+        publish(&clients[0], 0, 0).await?;
+        for step in 1..12 {
+            let train = async { Ok(publish(&clients[0], step, step).await?) };
+            futures::try_join!(train, prune(&clients[1], 3), prune(&clients[2], 3))?;
+        }
+        prune(&clients[0], 3).await?;
+
+        let models = clients[0].models().await?;
+        let left = models.values().flat_map(|model| model.versions.keys()).map(|it| it.as_str());
+        assert_eq!(Vec::from_iter(left), ["10", "11", "9"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rollout_ends_although_its_node_hears_of_the_deletion_only_once_that_is_archived() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let client = sim.client(0);
+        publish(&client, 0, 0).await?;
+        client.declare(MODEL, "0", None, &[Name::new(&sim.name(2))?]).await?;
+        sim.cut_off_etcd(2);
+        publish_and_delete(&client, 0..3).await?;
+        for step in [0, 3] {
+            publish(&client, step, step).await?;
+        }
+        assert!(prune(&client, 1).await?.is_empty());
+
+        sim.heal();
+
+        sim.eventually(async || {
+            ensure!(prune(&client, 1).await? == ["0"]);
+            Ok(())
+        })
+        .await
     });
 }

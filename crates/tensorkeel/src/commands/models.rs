@@ -1,6 +1,7 @@
 //! `tensorkeel models`: lists saved versions and their holders, moves aliases and deletes versions.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -39,6 +40,13 @@ enum Action {
     Unalias { model: String, alias: Option<String> },
     /// Delete a version or an unfinished upload. Engines that have it loaded keep it
     Delete { model: String, version: Option<String> },
+    /// Delete all but the last versions. Those that have an alias, are rolled out or are in use stay too
+    Prune {
+        model: String,
+        /// How many to keep
+        #[arg(long, value_name = "COUNT")]
+        keep_last: NonZeroU32,
+    },
 }
 
 #[derive(Serialize)]
@@ -74,6 +82,9 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         Some(Action::Unalias { model, alias }) => {
             let (model, alias) = version_name::require(&model, alias.as_deref())?;
             client.alias(&model, &alias, None).await.map(|()| (Some(model), None))?
+        }
+        Some(Action::Prune { model, keep_last }) => {
+            client.prune(&model, keep_last).await.map(|_| (Some(model), None))?
         }
         Some(Action::Delete { model, version }) => {
             let (model, version) = version_name::require(&model, version.as_deref())?;

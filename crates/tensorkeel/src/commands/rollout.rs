@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -53,6 +54,9 @@ pub(crate) struct Args {
     /// Ends the declarations instead; the copies stay until their memory is needed
     #[arg(long, conflicts_with = "shards")]
     withdraw: bool,
+    /// Each node that has loaded it then keeps only so many versions rolled out, and those that have an alias
+    #[arg(long, value_name = "COUNT", conflicts_with = "withdraw")]
+    keep_last: Option<NonZeroU32>,
     /// Gives up once no node has got any further for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
@@ -85,7 +89,7 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };
     let started = Instant::now();
-    let Rollout { version, stale, replicas } = match args.withdraw {
+    let Rollout { version, stale, mut replicas } = match args.withdraw {
         true => client.withdraw(&args.model, args.version(), &nodes).await?,
         false => declare(&args, &client, &nodes, output).await?,
     };
@@ -95,6 +99,21 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
              and an alias may have moved on.",
             args.model
         );
+    }
+    if let Some(keep_last) = args.keep_last {
+        let done =
+            replicas.iter().filter(|(_, outcome)| outcome.as_ref().is_ok_and(LoadProgress::is_complete));
+        let done = Vec::from_iter(done.map(|(node, _)| node.clone()));
+        let withdrawals = client.withdraw_older(&args.model, &version, keep_last, &done).await;
+        let withdrawals = withdrawals.context("older versions are not withdrawn; a repeat is safe")?;
+        let failures =
+            withdrawals.into_iter().flat_map(|it| it.replicas).filter(|(_, outcome)| outcome.is_err());
+        let mut failures = BTreeMap::from_iter(failures);
+        for (node, outcome) in &mut replicas {
+            if let Some(failure) = failures.remove(node) {
+                *outcome = failure;
+            }
+        }
     }
     let replicas = replicas.into_iter().map(|(node, outcome)| Replica {
         node,

@@ -101,6 +101,8 @@ pub enum Channel {
     Inspect,
     /// Declaring replicas of weights on other nodes.
     Rollouts,
+    /// Which versions of a model a node uses.
+    WeightsInUse,
     /// Operators' questions about the whole cluster.
     Operator,
     /// The links' own questions to their helpers.

@@ -97,7 +97,11 @@ async fn a_change_of_a_model_is_noted_on_its_node_s_disk_before_it_is_acknowledg
     let committed = Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?;
     let (mark, took) = (fs::read(data_dir.join("watermark")).unwrap_or_default(), began.elapsed());
     let mut framed = Vec::new();
-    tensorkeel_core::frame::encode(&committed.model(&MODEL.parse()?).await?, &mut framed);
+    let model = committed.model(&MODEL.parse()?).await?;
+    tensorkeel_core::frame::encode(
+        &(model.generation, model.versions, model.retired, model.aliases),
+        &mut framed,
+    );
     let record = &framed[size_of::<u32>()..];
     assert!(mark.windows(record.len()).any(|it| it == record) || took >= Duration::from_secs(1));
     for alias in ["first-alias", "second-alias"] {
@@ -106,4 +110,23 @@ async fn a_change_of_a_model_is_noted_on_its_node_s_disk_before_it_is_acknowledg
         assert!(is_noted(alias, began));
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn the_commands_keep_the_last_versions_in_memory_and_on_disk() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    let (client, socket) = (cluster.connect(0).await?, cluster.socket(0)?);
+    let run =
+        async |args: &[&str]| report(tensorkeel(args).env("TENSORKEEL_SOCKET", &socket).output().await?);
+    for version in ["8", "9", "10"] {
+        Files::new([0]).publish(&client, version).await?;
+        run(&["rollout", MODEL, version]).await?;
+    }
+
+    until("only the last is left", async || {
+        run(&["rollout", MODEL, "10", "--keep-last=1"]).await?;
+        let left = run(&["models", "prune", MODEL, "--keep-last=1"]).await?;
+        Ok(left["versions"][0]["version"] == "10" && left["versions"][1].is_null())
+    })
+    .await
 }
