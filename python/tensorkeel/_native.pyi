@@ -119,6 +119,7 @@ class Session:
         buffers: Iterable[Buffer],
         at: int | None,
         truncate: bool,
+        state: int,
         timeout: float | None,
     ) -> Call[list[bytes]]: ...
     def truncate(self, blocks: int, timeout: float | None) -> Call[list[bytes]]: ...
@@ -147,7 +148,7 @@ class Turn:
         self, keys: Iterable[bytes], at_least: int | None, verify: bool, timeout: float | None
     ) -> Call[Pin]: ...
     def append(
-        self, keys: Iterable[bytes], buffers: Iterable[Buffer], at: int, timeout: float | None
+        self, keys: Iterable[bytes], buffers: Iterable[Buffer], at: int, state: int, timeout: float | None
     ) -> Call[list[bytes]]: ...
 
 @final

@@ -24,14 +24,16 @@ class Session(SessionHandle):
         *,
         at: int | None = None,
         truncate: bool = False,
+        state: int = 0,
         timeout: float | None = None,
     ) -> list[bytes]:
         """Adds a block for each key, and returns their versions once they are acknowledged.
 
         ``at`` names the position, by default the handle's end. Blocks that already stand there must be the
         same, or it raises `Conflict`; ``truncate=True`` drops them instead, in the same commit.
+        The last ``state`` blocks are a hybrid model's state, which is written only before its eviction.
         """
-        return _change(self._native.append(keys, buffers, at, truncate, timeout))
+        return _change(self._native.append(keys, buffers, at, truncate, state, timeout))
 
     def truncate(self, blocks: int, *, timeout: float | None = None) -> None:
         """Keeps only the first ``blocks`` blocks."""

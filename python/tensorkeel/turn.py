@@ -46,12 +46,19 @@ class Turn(TurnHandle):
         self._native.adopt(timeout).wait()
 
     def append(
-        self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, at: int, timeout: float | None = None
+        self,
+        keys: Iterable[bytes],
+        buffers: Iterable[Buffer],
+        *,
+        at: int,
+        state: int = 0,
+        timeout: float | None = None,
     ) -> list[bytes]:
         """Stores blocks from position ``at`` on, and returns the version that each key then has.
 
         They replace whatever the session has from there. Earlier blocks that `resolve` found by their keys
         join the session in the same commit. If `fell_back` is true afterwards, the blocks were put instead.
         If a shard that the put needs is down too, it returns no versions, and `unsaved` counts the blocks.
+        ``state`` is as for `Session.append`.
         """
-        return self._native.append(keys, buffers, at, timeout).wait()
+        return self._native.append(keys, buffers, at, state, timeout).wait()

@@ -121,7 +121,7 @@ def test_no_copying_thread_enters_the_interpreter(client: tk.Client, cache: tk.C
     session, wakeups, given = cache.open("agent"), _native.Wakeups(), 0
     for _ in range(5):
         keys = fresh(4).keys
-        call = session._native.append(keys, [Buffer(8 << 20) for _ in keys], 0, True, None)
+        call = session._native.append(keys, [Buffer(8 << 20) for _ in keys], 0, True, 0, None)
         given += len(keys)
         # The first step reserves, and the second begins to copy.
         if call.poll(wakeups, 0) is None:

@@ -181,3 +181,15 @@ def test_an_early_resolve_does_not_wait_for_a_slow_link() -> None:
 
         assert blocks.arriving == 32
         assert holds(blocks, early)
+
+
+def test_state_is_read_and_replaced_like_any_block(cache: tk.Cache, remote: tk.Cache) -> None:
+    first, second = fresh(5, KIB), fresh(2, KIB)
+    versions = cache.open("agent").append(*first, state=2)
+
+    turn = remote.turn("agent")
+    assert holds(turn.resolve(first[0]), first)
+    versions[3:] = turn.append(*second, at=3, state=9)
+
+    assert [block.version for block in cache.open("agent").resolve()] == versions
+    cache.free("agent")

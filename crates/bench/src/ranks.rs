@@ -104,6 +104,10 @@ impl Session {
 }
 
 impl Turn {
+    pub(crate) fn with_state(&self, blocks: u32) -> Self {
+        Ranks(self.0.iter().map(|turn| turn.with_state(blocks)).collect())
+    }
+
     pub(crate) fn fell_back(&self) -> bool {
         self.0.iter().any(client::Turn::fell_back)
     }

@@ -55,7 +55,11 @@ impl Header {
     }
 
     pub(crate) fn has_state(&self) -> bool {
-        self.state_blocks.is_some_and(|blocks| blocks > 0)
+        self.state_blocks() > 0
+    }
+
+    pub(crate) fn state_blocks(&self) -> u32 {
+        self.state_blocks.unwrap_or(0)
     }
 
     /// Each host's rack, if they have any.

@@ -31,6 +31,8 @@ pub struct Client {
     call: Option<Deadline>,
     pub(crate) fetch_limit: Option<FetchLimit>,
     pub(crate) part: Part,
+    /// So many of the last blocks of each append are state.
+    pub(crate) state: u32,
 }
 
 struct Endpoint {
@@ -73,6 +75,7 @@ impl Client {
             call: None,
             fetch_limit: None,
             part: Part::WHOLE,
+            state: 0,
         })
     }
 
@@ -97,6 +100,10 @@ impl Client {
 
     pub(crate) fn with_part(&self, part: Part) -> Self {
         Self { part, ..self.clone() }
+    }
+
+    pub(crate) fn with_state(&self, state: u32) -> Self {
+        Self { state, ..self.clone() }
     }
 
     /// The name of the node.

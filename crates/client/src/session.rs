@@ -105,6 +105,14 @@ impl Session {
         self.with_client(self.client.with_fetch_limit(limit))
     }
 
+    /// The same handle, for appends whose last `blocks` are a hybrid model's state, which the next turn replaces.
+    ///
+    /// State is written to disk only when its eviction nears, so a crash may lose it. Now and then one is also put by its keys.
+    #[must_use]
+    pub fn with_state(&self, blocks: u32) -> Self {
+        self.with_client(self.client.with_state(blocks))
+    }
+
     /// The session's name.
     pub fn name(&self) -> &Name {
         &self.shared.id.name
@@ -262,6 +270,7 @@ impl Session {
                 at,
                 truncate,
                 new,
+                state: self.client.state,
                 wants_report: true,
                 call: 0,
             })

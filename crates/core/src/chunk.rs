@@ -48,6 +48,8 @@ pub struct ChunkRef {
     pub claimed_in: Option<NonZeroU32>,
     /// So is this.
     pub cut: Cut,
+    /// It is a hybrid model's state, which is written late. That too is left out of comparisons.
+    pub is_state: bool,
 }
 
 /// What a truncate or a fork that ended inside a chunk has made of it.
@@ -82,6 +84,7 @@ impl ChunkRef {
             stripe: None,
             claimed_in: None,
             cut: Cut::default(),
+            is_state: false,
         }
     }
 
@@ -95,6 +98,7 @@ impl ChunkRef {
             stripe: None,
             claimed_in: None,
             cut: Cut::default(),
+            is_state: false,
         }
     }
 
@@ -127,7 +131,7 @@ impl ChunkRef {
     }
 }
 
-/// The id fixes the other fields, apart from the stripe, the claim and the cut. An append may be repeated from a host with others.
+/// The id fixes the other fields, apart from those that say otherwise. An append may be repeated from a host with others.
 impl PartialEq for ChunkRef {
     fn eq(&self, other: &Self) -> bool {
         (self.id, self.blocks) == (other.id, other.blocks)

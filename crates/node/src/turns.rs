@@ -116,7 +116,8 @@ impl Turns {
     async fn append(&self, engine: &Engine, append: Append, deadline: Instant) -> Result<Handle> {
         let bytes = append.new.blocks.iter().map(|block| u64::from(block.len)).sum();
         let session = append.session.clone();
-        let handle = self.sessions.append(engine, append, deadline).await?;
+        let (handle, milestone) = self.sessions.append(engine, append, deadline).await?;
+        self.prefixes.keep_milestone(&session, milestone);
         self.gauges.turn(&session);
         self.spares.appended(&session, bytes);
         // The only follower that the engine waits for: its next request may go to any host, with these keys.

@@ -93,7 +93,7 @@ pub fn check_agreement(first: &JointWrite, other: &JointWrite, rank: usize) -> R
             {
                 return Err(Error::Moved(about(&format!("opened {} apart: open it again", append.session))));
             }
-            if (append.at, append.truncate) != (other.at, other.truncate) {
+            if (append.at, append.truncate, append.state) != (other.at, other.truncate, other.state) {
                 return Err(out_of_step());
             }
             (&append.new, &other.new)

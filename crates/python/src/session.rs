@@ -40,12 +40,14 @@ impl Session {
         buffers: &Bound<'_, PyAny>,
         at: Option<Count>,
         truncate: bool,
+        state: Count,
         timeout: Timeout,
     ) -> PyResult<Call> {
         if truncate && at.is_none() {
             return Err(PyValueError::new_err("truncate=True needs at= to say where"));
         }
-        let (session, (blocks, borrowed)) = (self.within(timeout)?, arguments::new_blocks(keys, buffers)?);
+        let (session, (blocks, borrowed)) =
+            (self.within(timeout)?.with_state(state.0), arguments::new_blocks(keys, buffers)?);
         let position = match at {
             Some(Count(at)) if truncate => Position::Replacing(at),
             Some(Count(at)) => Position::At(at),

@@ -69,9 +69,11 @@ impl Turn {
         keys: &Bound<'_, PyAny>,
         buffers: &Bound<'_, PyAny>,
         at: Count,
+        state: Count,
         timeout: Timeout,
     ) -> PyResult<Call> {
-        let (turn, (blocks, borrowed)) = (self.within(timeout)?, arguments::new_blocks(keys, buffers)?);
+        let (turn, (blocks, borrowed)) =
+            (self.within(timeout)?.with_state(state.0), arguments::new_blocks(keys, buffers)?);
         Ok(Call::new(async move { turn.append(at.0, blocks).await.map(version_bytes) }).borrowing(borrowed))
     }
 }

@@ -20,10 +20,11 @@ class Session(SessionHandle):
         *,
         at: int | None = None,
         truncate: bool = False,
+        state: int = 0,
         timeout: float | None = None,
     ) -> list[bytes]:
         """See `tensorkeel.Session.append`."""
-        return await _change(self._native.append(keys, buffers, at, truncate, timeout))
+        return await _change(self._native.append(keys, buffers, at, truncate, state, timeout))
 
     async def truncate(self, blocks: int, *, timeout: float | None = None) -> None:
         """See `tensorkeel.Session.truncate`."""

@@ -36,7 +36,13 @@ class Turn(TurnHandle):
         await complete(self._native.adopt(timeout))
 
     async def append(
-        self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, at: int, timeout: float | None = None
+        self,
+        keys: Iterable[bytes],
+        buffers: Iterable[Buffer],
+        *,
+        at: int,
+        state: int = 0,
+        timeout: float | None = None,
     ) -> list[bytes]:
         """See `tensorkeel.Turn.append`."""
-        return await complete(self._native.append(keys, buffers, at, timeout))
+        return await complete(self._native.append(keys, buffers, at, state, timeout))

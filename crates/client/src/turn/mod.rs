@@ -122,6 +122,15 @@ impl Turn {
         Self { cache: self.cache.with_timeout(timeout), ..self.clone() }
     }
 
+    /// See [`Session::with_state`].
+    #[must_use]
+    pub fn with_state(&self, blocks: u32) -> Self {
+        Self {
+            cache: Cache::new(self.cache.client.with_state(blocks), self.id.namespace.clone()),
+            ..self.clone()
+        }
+    }
+
     /// See [`Client::for_one_call`](crate::Client::for_one_call).
     fn for_one_call(&self) -> Self {
         Self { cache: self.cache.for_one_call(), id: self.id.clone(), state: self.state.clone() }

@@ -145,6 +145,8 @@ pub struct Append {
     pub truncate: bool,
     /// May be empty.
     pub new: NewBlocks,
+    /// So many of the last of them are a hybrid model's state, or all if they are fewer.
+    pub state: u32,
     /// Also answer with [`Landed`](super::Response::Landed).
     pub wants_report: bool,
     /// The id of its call, which the node fills in.

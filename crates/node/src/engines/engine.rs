@@ -211,7 +211,7 @@ impl Engine {
             .await
     }
 
-    /// Seals new blocks, cut by [`split_into_chunks`].
+    /// Seals new blocks, cut by [`split_into_chunks`]. The last `state` of them begin a chunk.
     ///
     /// Inline bytes are checked against their versions. A draft's are too many for the control thread: the
     /// client hashed them where they lie, and each transfer and the scrubber do so again.
@@ -220,12 +220,15 @@ impl Engine {
         namespace: &Namespace,
         new: NewBlocks,
         session: Option<&SessionId>,
+        state: u32,
         deadline: Instant,
     ) -> Result<Vec<Chunk>> {
         let pinned = self.pinned_parts(namespace, &new)?;
         let rest = &new.blocks[pinned.iter().map(|(_, blocks)| blocks.len()).sum()..];
         let (resident, rest) = match new.payload {
-            Payload::Resident(_) => (Box::pin(self.resident(namespace, rest, deadline)).await?, &[][..]),
+            Payload::Resident(_) => {
+                (Box::pin(self.resident(namespace, rest, state, deadline)).await?, &[][..])
+            }
             _ => (Vec::new(), rest),
         };
         let (mut draft, allowance) = self.draft_of(namespace, rest, &new.payload, session, deadline).await?;
@@ -236,7 +239,7 @@ impl Engine {
         // The copies may have waited at the quota. From here on the blocks count as they are sealed.
         drop(allowance);
         chunks.extend(resident);
-        for blocks in split_into_chunks(rest) {
+        for blocks in split_before_state(rest, state) {
             chunks.push(self.memory.seal(draft.take_front(blocks.len()), namespace, blocks).await?);
         }
         Ok(chunks)
@@ -247,6 +250,7 @@ impl Engine {
         &self,
         namespace: &Namespace,
         blocks: &[BlockInfo],
+        state: u32,
         deadline: Instant,
     ) -> Result<Vec<Chunk>> {
         let absent = || Error::Full("the blocks are not in memory, and there is no room for them".into());
@@ -254,7 +258,7 @@ impl Engine {
             let chunk = self.memory.kept(ChunkId::of(blocks.iter().map(|block| block.version)));
             chunk.filter(|chunk| chunk.is_laid_out_as(namespace, blocks)).ok_or_else(absent)
         };
-        let chunks = split_into_chunks(blocks).map(find).collect::<Result<Vec<_>>>()?;
+        let chunks = split_before_state(blocks, state).map(find).collect::<Result<Vec<_>>>()?;
         // There is no second copy to compare with, so only this finds rot and false versions.
         let verify = async {
             for chunk in &chunks {
@@ -514,4 +518,10 @@ fn check_lens(lens: &[u32]) -> Result<()> {
         )));
     }
     lens.iter().try_for_each(|&len| BlockInfo::check_len(len as usize).map(drop))
+}
+
+/// The next turn can then replace the last `state` blocks without cutting a chunk.
+fn split_before_state(blocks: &[BlockInfo], state: u32) -> impl Iterator<Item = &[BlockInfo]> {
+    let (blocks, state) = blocks.split_at(blocks.len().saturating_sub(state as usize));
+    split_into_chunks(blocks).chain(split_into_chunks(state))
 }

@@ -5,7 +5,9 @@
 use std::convert::identity;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::engine::{Attachment, Put, Rank};
@@ -26,6 +28,8 @@ use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
 use crate::store::Need;
 
+/// The put of a milestone outlasts the takeover of a shard.
+const MILESTONE_TIME: Duration = Duration::from_secs(10);
 /// A put that has met so many listings of its shard inherits nothing.
 const MAX_FENCES: u32 = 3;
 /// A put that has lost its first keys reads so many chains for the rest, the nearest first. More than one matters only where puts overlap.
@@ -52,7 +56,37 @@ impl Prefixes {
         let rank = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
         let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();
-        let chunks = engine.take_payload(&namespace, new, None, deadline).await?;
+        let chunks = engine.take_payload(&namespace, new, None, 0, deadline).await?;
+        self.put_sealed(namespace, after, (blocks, chunks), attachment, deadline).await
+    }
+
+    /// Puts a state of `session` behind its turn, so that its keys find it after a crash or a rewind.
+    pub(crate) fn keep_milestone(self: &Rc<Self>, session: &SessionId, chunks: Vec<Chunk>) {
+        if chunks.is_empty() || self.store.disks().is_driveless() {
+            return;
+        }
+        let (this, session) = (self.clone(), session.clone());
+        tokio::task::spawn_local(async move {
+            let (namespace, blocks) =
+                (session.namespace.clone(), chunks.iter().flat_map(Chunk::infos).collect());
+            let (attachment, deadline) =
+                (Attachment { session, was_opened: true }, Instant::now() + MILESTONE_TIME);
+            if let Err(error) =
+                this.put_sealed(namespace, None, (blocks, chunks), Some(attachment), deadline).await
+            {
+                tracing::debug!(%error, "a state was not kept as a milestone");
+            }
+        });
+    }
+
+    async fn put_sealed(
+        &self,
+        namespace: Namespace,
+        after: Option<Key>,
+        (blocks, chunks): (Vec<BlockInfo>, Vec<Chunk>),
+        attachment: Option<Attachment>,
+        deadline: Instant,
+    ) -> Result<Vec<Version>> {
         let put_for = match &attachment {
             Some(to) => Some(Box::pin(self.sessions.put_for(to, deadline)).await),
             None => None,

@@ -8,6 +8,7 @@ use tensorkeel_core::{ChunkRef, Error, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
+use tensorkeel_protocol::disk::is_milestone;
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
 use tensorkeel_protocol::state::{Command, Verdict};
 use tokio::time::{Instant, sleep};
@@ -19,18 +20,19 @@ use crate::session_lock::SessionLock;
 use crate::store::Cached;
 
 impl Sessions {
+    /// It also gives the chunks of its state, if that is a [milestone](is_milestone).
     pub(crate) async fn append(
         self: &Rc<Self>,
         engine: &Engine,
         append: Append,
         deadline: Instant,
-    ) -> Result<Handle> {
-        let Append { session, handle, at, truncate, new, wants_report, call } = append;
+    ) -> Result<(Handle, Vec<Chunk>)> {
+        let Append { session, handle, at, truncate, new, state, wants_report, call } = append;
         let report = wants_report.then(|| engine.report_fate(call));
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
         let lock = self.lock(&session, deadline).await?;
-        let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
+        let chunks = engine.take_payload(&session.namespace, new, Some(&session), state, deadline).await?;
         let len = self.current(&session, handle).len;
         let beyond = || Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}"));
         // A handle that is not current may be short of an unconfirmed append. The directory says why it is refused.
@@ -52,9 +54,10 @@ impl Sessions {
         {
             self.replace_if_part(&session, last, None);
         }
+        let milestone = self.holdings.with_copy(&session, |copy| milestone(copy, at, &chunks, state));
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let outcome = self
-            .drive_append(lock, appending, &chunks, &[], || agreement == Ok(true), report, deadline)
+            .drive_append(lock, appending, &chunks, state, &[], || agreement == Ok(true), report, deadline)
             .await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
@@ -67,7 +70,7 @@ impl Sessions {
         {
             self.holdings.touch(&session, |_, _| true);
         }
-        Ok(self.current(&session, Handle { len, ..handle }))
+        Ok((self.current(&session, Handle { len, ..handle }), milestone.unwrap_or_default()))
     }
 
     /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
@@ -79,6 +82,7 @@ impl Sessions {
         mut lock: SessionLock,
         mut appending: Appending,
         chunks: &[Chunk],
+        state: u32,
         claims: &[Option<NonZeroU32>],
         agrees: impl Fn() -> bool,
         report: Option<Rc<FateReport>>,
@@ -87,7 +91,7 @@ impl Sessions {
         let session = lock.session().clone();
         let (at, blocks) = (appending.at(), chunks.iter().map(|chunk| chunk.len() as u32).sum());
         let follows_disk = self.holdings.with_copy(&session, |copy| follows_disk(copy, at, blocks));
-        let mut listing = self.listing_of(chunks, follows_disk.flatten());
+        let mut listing = self.listing_of(chunks, state, follows_disk.flatten());
         listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
@@ -160,6 +164,28 @@ fn follows_disk(copy: &SessionCopy<Cached>, at: u32, blocks: u32) -> Option<bool
         true => Some(false),
         false => previous.map(|chunk| chunk.stripe.is_some()),
     }
+}
+
+/// Those of `chunks` that lie within their last `state` blocks.
+pub(super) fn state_chunks(chunks: &[Chunk], state: u32) -> &[Chunk] {
+    let within = chunks
+        .iter()
+        .rev()
+        .scan(state as usize, |left, it| left.checked_sub(it.len()).map(|rest| *left = rest));
+    &chunks[chunks.len() - within.count()..]
+}
+
+pub(super) fn bytes_of(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum()
+}
+
+/// The state among `chunks`, if it is a milestone once they stand at position `at` of `copy`.
+fn milestone(copy: &SessionCopy<Cached>, at: u32, chunks: &[Chunk], state: u32) -> Vec<Chunk> {
+    let own @ [_, ..] = state_chunks(chunks, state) else { return Vec::new() };
+    let kept = copy.prefix(at).map(|chunk| u64::from(chunk.bytes)).sum();
+    let (added, has_rewound) =
+        (kept..kept + bytes_of(chunks) - bytes_of(own), at.saturating_add(state) < copy.handle().len);
+    if is_milestone(bytes_of(own), added, has_rewound) { own.into() } else { Vec::new() }
 }
 
 fn refusal(verdict: Verdict, session: &SessionId, at: u32) -> Error {

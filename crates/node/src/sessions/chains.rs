@@ -119,7 +119,7 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.lock(chain, deadline).await?;
-        let mut listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
+        let mut listing = self.listing_of(new, 0, inherited.last().map(|it| it.stripe.is_some()));
         listing[0].claimed_in = claimed_in;
         let chunks = [inherited, &listing].concat();
         let op = match attached_to {
@@ -262,7 +262,7 @@ impl Sessions {
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
         Ok(self
-            .drive_append(lock, appending, &chunks, &claims, || false, None, deadline)
+            .drive_append(lock, appending, &chunks, 0, &claims, || false, None, deadline)
             .await?
             .ok()
             .map(|_| kept))

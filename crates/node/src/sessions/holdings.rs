@@ -203,6 +203,8 @@ impl Holdings {
             self.gained.borrow_mut().remove(session);
         }
         self.attached.borrow_mut().update(session, copy);
+        let lists = |id| copy.is_some_and(|copy| copy.chunks().iter().rev().any(|held| held.chunk.id == id));
+        self.store.disks().copy_changed(session, lists);
         self.change.notify_waiters();
         if let Some(watcher) = self.watcher.get() {
             watcher(session, copy.map(LocalCopy));

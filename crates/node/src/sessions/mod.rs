@@ -423,10 +423,17 @@ impl Sessions {
     }
 
     /// How new chunks are listed in the directory. That decides whether they go to disk.
-    fn listing_of(&self, chunks: &[Chunk], follows_disk: Option<bool>) -> Vec<ChunkRef> {
-        let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
+    ///
+    /// Those within the last `state` blocks are charged to the drives only if they come to be written.
+    fn listing_of(&self, chunks: &[Chunk], state: u32, follows_disk: Option<bool>) -> Vec<ChunkRef> {
+        let lasting = chunks.len() - append::state_chunks(chunks, state).len();
+        let bytes = append::bytes_of(&chunks[..lasting]).max((!chunks.is_empty()).into());
         let stripe = self.holdings.store.disks().choose_stripe(bytes, follows_disk);
-        chunks.iter().map(|chunk| ChunkRef { stripe, ..chunk.whole() }).collect()
+        chunks
+            .iter()
+            .enumerate()
+            .map(|(at, chunk)| ChunkRef { stripe, is_state: at >= lasting, ..chunk.whole() })
+            .collect()
     }
 
     pub(crate) fn now(&self) -> Time {

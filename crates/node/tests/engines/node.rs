@@ -102,7 +102,7 @@ impl Service for List {
         match request {
             Request::Session(SessionRequest::Append(append)) => {
                 let chunks =
-                    engine.take_payload(&append.session.namespace, append.new, None, deadline).await?;
+                    engine.take_payload(&append.session.namespace, append.new, None, 0, deadline).await?;
                 self.chunks.borrow_mut().extend(chunks);
             }
             // A read that waits for the directory.

@@ -125,6 +125,7 @@ pub(crate) fn append(blocks: Vec<BlockInfo>, payload: Payload) -> Request {
     let handle = Handle { incarnation: Stamp::default(), epoch: Stamp::default(), len: 0 };
     let new = NewBlocks { blocks, payload };
     Request::Session(SessionRequest::Append(Append {
+        state: 0,
         wants_report: false,
         call: 0,
         session: session(),

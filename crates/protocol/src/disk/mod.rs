@@ -7,7 +7,7 @@
 //! | who | decides | with |
 //! |---|---|---|
 //! | anybody | which members a stripe means, and how a chunk is cut | [`members`], [`Layout`] |
-//! | a writer | which chunks are worth the wear, and when they leave | [`WriteBudget`], [`WriteQueue`] |
+//! | a writer | which chunks are worth the wear, and when they leave | [`WriteBudget`], [`WriteQueue`], [`Deferred`] |
 //! | a holder | what it keeps, and what goes when it is full | [`Inventory`] |
 //! | a holder | whom it asks what is still listed, and how often | [`Round`], [`RoundPace`] |
 //! | a shard's owner | what it answers | [`Listings`] |
@@ -19,6 +19,7 @@
 //! | a reader | whom to wait for while the cluster starts | [`Latecomers`] |
 
 mod budget;
+mod deferred;
 mod latecomers;
 mod marks;
 mod narrowing;
@@ -34,6 +35,7 @@ mod tests;
 use std::time::Duration;
 
 pub use budget::WriteBudget;
+pub use deferred::{Deferred, is_milestone};
 pub use latecomers::Latecomers;
 pub use marks::{
     Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Witness,

@@ -77,6 +77,11 @@ pub struct Reference {
 }
 
 impl Reference {
+    /// Whether a commit has dropped it, which has left its session only the first `blocks` of those before.
+    pub fn is_cut_by(&self, as_of: Stamp, blocks: u32) -> bool {
+        self.position >= blocks && self.stamp < as_of
+    }
+
     /// Each of `chunks` with its reference. The first is at position `at`.
     pub fn to_each(
         session: &SessionId,
@@ -174,7 +179,7 @@ impl<B> WriteQueue<B> {
 
     /// As of a commit, `session` has only the first `blocks` of the blocks that it had before.
     pub fn cut(&mut self, session: &SessionId, as_of: Stamp, blocks: u32) {
-        let is_cut = |it: &Reference| it.position >= blocks && it.stamp < as_of && it.session == *session;
+        let is_cut = |it: &Reference| it.is_cut_by(as_of, blocks) && it.session == *session;
         if self.waiting.iter().any(|(_, queued)| is_cut(&queued.reference)) {
             self.waiting.retain(|(_, queued)| !is_cut(&queued.reference));
             self.waiting_bytes = self.waiting.iter().map(|(_, queued)| u64::from(queued.chunk.bytes)).sum();

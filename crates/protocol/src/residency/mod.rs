@@ -141,6 +141,8 @@ pub struct Figures {
     pub evicted_bytes: u64,
     /// The reservations that wait now.
     pub waiters: u64,
+    /// One of them waits for chunks to be written.
+    pub awaits_writes: bool,
     /// How often peers have been asked for their capacity.
     pub surveys: u64,
 }
@@ -164,6 +166,7 @@ enum Wait {
     Compaction,
     Migration,
     Release,
+    Writes,
     /// For turns in flight to end.
     Turns,
 }
@@ -386,6 +389,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         Figures {
             evicted_bytes: self.evicted_bytes,
             waiters: self.waiters.len() as u64,
+            awaits_writes: self.waits_for(Wait::Writes),
             surveys: self.migration.rounds,
         }
     }
@@ -459,7 +463,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
                 && !self.overflows(now)
                 && (is_unwritten || is_loss && !may_lose && self.needs_unwritten(claim))
             {
-                return Attempt::Waits(Wait::Release, until);
+                return Attempt::Waits(Wait::Writes, until);
             }
             // The chains that it has counted on may have left no hole that is large enough.
             let is_session = victim.is_some_and(|id| !self.table.get(id).was_put());

@@ -16,5 +16,6 @@ mod ranks;
 mod scale;
 mod seats;
 mod simulator;
+mod states;
 mod training;
 mod weights;

@@ -80,7 +80,7 @@ impl Backfill {
     /// As of a commit, `session` has only the first `blocks` of the blocks that it had before.
     pub(super) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
         if let Some(left) = self.unconfirmed.borrow_mut().get_mut(session) {
-            left.retain(|it| it.reference.position < blocks || it.reference.stamp >= as_of);
+            left.retain(|it| !it.reference.is_cut_by(as_of, blocks));
         }
     }
 

@@ -3,7 +3,7 @@
 //!
 //! | as | a node has | which |
 //! |---|---|---|
-//! | a writer | `writer`, `backfill`, `audit` | write what is appended here or what others have left unwritten, and see that it is there before memory evicts it |
+//! | a writer | `writer`, `states`, `backfill`, `audit` | write what is appended here or what others have left unwritten, and see that it is there before memory evicts it |
 //! | a holder | `holder`, `marks`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a shard's owner | `listings` | tells holders what is listed |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
@@ -27,6 +27,7 @@ mod reader;
 mod renewals;
 mod repair;
 mod rounds;
+mod states;
 mod wire;
 mod writer;
 
@@ -38,7 +39,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::DiskStatus;
-use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, NodeId, SessionId, Slot, Stamp, Stripe};
+use tensorkeel_core::{
+    BlockInfo, ChunkId, ChunkRef, ClusterId, Namespace, NodeId, SessionId, Slot, Stamp, Stripe,
+};
 use tensorkeel_disk::{Drives, Options};
 use tensorkeel_protocol::disk::{Claim, Goal, Inventory, Locations, RecordKey, Reference, stripe_of};
 use tensorkeel_transport::Transport;
@@ -57,6 +60,7 @@ use self::reader::Reader;
 use self::renewals::Renewals;
 use self::repair::{Handover, Repair};
 use self::rounds::Rounds;
+use self::states::States;
 use self::wire::Count;
 use self::writer::Writer;
 use super::Memory;
@@ -87,6 +91,7 @@ pub(crate) struct Disks {
     locator: Rc<Locator>,
     writer: Rc<Writer>,
     backfill: Rc<Backfill>,
+    states: Rc<States>,
     reader: Rc<Reader>,
     renewals: Rc<Renewals>,
     handover: Rc<Handover>,
@@ -123,6 +128,7 @@ impl Disks {
         let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());
         Audit::start(memory.clone(), locator.clone());
         let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
+        let states = States::start(memory.clone(), writer.clone());
         let backfill = Backfill::start(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
@@ -134,6 +140,7 @@ impl Disks {
             locator: locator.clone(),
             writer,
             backfill,
+            states,
             reader,
             renewals,
             handover: Rc::default(),
@@ -172,12 +179,16 @@ impl Disks {
     /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.
     pub(crate) fn appended(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
         self.cut(session, stamp, at);
-        self.writer.push(striped(session, stamp, at, chunks));
+        self.writer.push(self.states.keep_from(striped(session, stamp, at, chunks)));
     }
 
     /// Holds up the engine that has just appended `chunks`, if the drives are far behind. It leaves half of its time.
     pub(crate) async fn throttle(&self, chunks: &[ChunkRef], deadline: Instant) {
-        let bytes = chunks.iter().filter(|it| it.stripe.is_some()).map(|it| u64::from(it.bytes)).sum();
+        let bytes = chunks
+            .iter()
+            .filter(|it| it.stripe.is_some() && !it.is_state)
+            .map(|it| u64::from(it.bytes))
+            .sum();
         if bytes > 0 {
             let now = Instant::now();
             self.writer.throttle(bytes, now + deadline.saturating_duration_since(now) / 2).await;
@@ -191,7 +202,12 @@ impl Disks {
 
     /// Writes `chunks` of `session`, which are in memory, unless the drives have them or somebody else writes them soon.
     pub(crate) fn backfill(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
-        self.backfill.push(session, chunks);
+        self.backfill.push(session, self.states.keep_from(chunks));
+    }
+
+    /// The copy of `session` has changed, or has gone.
+    pub(crate) fn copy_changed(&self, session: &SessionId, lists: impl Fn(ChunkId) -> bool) {
+        self.states.write_unlisted(session, lists);
     }
 
     /// Writes `copy`, which is in memory, unless the drives have it. Returns whether they then do.
@@ -244,6 +260,7 @@ impl Disks {
     pub(crate) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
         self.writer.cut(session, as_of, blocks);
         self.backfill.cut(session, as_of, blocks);
+        self.states.cut(session, as_of, blocks);
     }
 
     /// The blocks of each of `chunks` that could be read now.
@@ -368,6 +385,7 @@ impl Disks {
         let (holder, deadline) = (self.holder.clone(), Instant::now() + FLUSH_TIME);
         // Holders that stop at the same time are still there at first.
         self.writer.flush();
+        self.states.write_all();
         // That report is not waited for, and ends with the node.
         let renewals = self.renewals.clone();
         spawn_local(async move { renewals.report(true).await });

@@ -178,7 +178,8 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         origin,
         used,
     } = *session;
-    for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in, cut } in chunks {
+    // A stop has written every state, which is then like any other chunk.
+    for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in, cut, is_state: _ } in chunks {
         writer.add_stripe(stripe.map_or(0, |stripe| stripe.0.get()));
         let columns = &mut writer.part.chunks;
         columns.ids.extend_from_slice(&id.0.0);
@@ -310,6 +311,7 @@ fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item =
             stripe: NonZeroU32::new(stripe).map(Stripe),
             claimed_in: NonZeroU32::new(claimed_in[at]),
             cut: Cut(cuts.get(at).copied().unwrap_or(0)),
+            is_state: false,
         }
     }))
 }

@@ -1,0 +1,115 @@
+//! A hybrid model's state, which each turn replaces.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
+
+/// The one block of state that follows so many others has this much more as its number.
+const STATE: u64 = 1000;
+
+/// Keeps `kept` blocks, and adds others up to `end` with their state.
+async fn turn(sim: &Sim, host: usize, kept: u64, end: u64) -> Result<()> {
+    let new = [blocks(kept..end), blocks(STATE + end..STATE + end + 1)].concat();
+    sim.cache(host).turn("agent").await?.with_state(1).append(kept as u32, new).await?;
+    sim.rest(3).await;
+    Ok(())
+}
+
+/// For each state on the drives, how many blocks it follows.
+fn written(sim: &Sim) -> Result<Vec<u64>> {
+    let mut all = BTreeSet::new();
+    for host in sim.running() {
+        all.extend(sim.blocks_on_drives(host)?.range(STATE..2 * STATE).map(|number| number - STATE));
+    }
+    Ok(all.into_iter().collect())
+}
+
+async fn after_three_turns() -> Result<Sim> {
+    let sim = Sim::start(Shape::with_drives(4)).await;
+    for end in 1..=3 {
+        turn(&sim, 0, end - 1, end).await?;
+    }
+    Ok(sim)
+}
+
+#[test]
+fn state_moves_with_its_session_and_is_written_only_before_its_eviction() {
+    story(async || {
+        let sim = after_three_turns().await?;
+        assert_eq!(sim.cache(1).open("agent").await?.resolve().await?.len(), 4);
+        sim.rest(10).await;
+        turn(&sim, 1, 3, 4).await?;
+        assert_eq!(written(&sim)?, [0; 0]);
+
+        sim.flush_memory().await?;
+
+        assert_eq!(written(&sim)?, [4]);
+        assert_eq!(sim.cache(2).read("agent").await?.len(), 5);
+        Ok(())
+    });
+}
+
+async fn push_out(sessions: u64, state: u32) -> Result<()> {
+    let sim = after_three_turns().await?;
+    for number in 0..sessions {
+        let other = sim.cache(0).open(&format!("other-{number}")).await?;
+        other.with_state(state).append(vec![block(2 * STATE + number, 256 << 10)]).await?;
+    }
+    sim.rest(3).await;
+
+    assert_eq!(written(&sim)?, [3]);
+    Ok(())
+}
+
+#[test]
+fn state_is_written_once_other_sessions_have_taken_all_of_memory() {
+    story(async || push_out(80, 0).await);
+}
+
+#[test]
+fn state_is_written_once_later_ones_fill_their_share_of_memory() {
+    story(async || push_out(5, 1).await);
+}
+
+#[test]
+fn state_outlasts_a_drain_and_a_stop_of_the_whole_cluster() {
+    story(async || {
+        let sim = after_three_turns().await?;
+        sim.drain(0).await?;
+        sim.lose_power(0);
+        assert_eq!(sim.cache(1).open("agent").await?.resolve().await?.len(), 4);
+        sim.forget(0).await?;
+        turn(&sim, 1, 3, 4).await?;
+
+        try_join_all((1..4).map(|host| sim.terminate(host))).await?;
+        (1..4).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+
+        assert_eq!(sim.cache(2).read("agent").await?.len(), 5);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_crash_leaves_an_earlier_state_also_after_a_rewind_and_a_free_takes_that() {
+    story(async || {
+        let sim = after_three_turns().await?;
+        for (kept, end) in [(3, 18), (18, 20), (20, 40), (35, 36), (36, 37)] {
+            turn(&sim, 0, kept, end).await?;
+        }
+        assert_eq!(written(&sim)?, [18, 36, 40]);
+
+        sim.restart(0);
+        sim.rest(10).await;
+
+        let (cache, milestone) = (sim.cache(1), [key(STATE + 36)]);
+        assert_eq!([cache.read("agent").await?.len(), cache.resolve(&milestone).await?.len()], [37, 1]);
+        cache.free("agent").await?;
+        assert_eq!(cache.resolve(&milestone).await?.len(), 0);
+        sim.rest(120).await;
+        assert_eq!(written(&sim)?, [0; 0]);
+        Ok(())
+    });
+}

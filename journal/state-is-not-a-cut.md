@@ -1,0 +1,40 @@
+# A hybrid's state is not a cut
+
+## The problem
+
+A hybrid model replaces about 48 MiB at its session's end in every turn. To the node that was a rewind inside a chunk: the turn waited for a write,
+the state was written although it would be gone in seconds, and the blocks that shared its chunk were written twice.
+[Rewinds no longer wait](rewinds.md), but that leaves the writes.
+
+## What was built
+
+An append says how many of its last blocks are state. They begin a chunk, so the next turn cuts none. That chunk is listed with its stripe like any other, so moves, reads,
+drains and marks need not know, and writing it later takes no commit. Only its write is put off, and memory takes it for unwritten meanwhile.
+
+## When it is written
+
+| option | why not |
+|---|---|
+| When the audit finds it among the next eighth of memory to be evicted. Not built | One long fetch evicts more than that between two audits, and a lost state costs its whole session |
+| After some seconds of idleness. Not built | Tools and people pause for minutes, so most states would be written with memory to spare |
+| **Once memory has evicted its own size since, or unwritten states take an eighth of it** | |
+
+Unwritten chunks go last and are waited for, so the rule decides only wear, and a wrong guess loses nothing. Both tests look only at the oldest state.
+A reservation that does wait for writes has all of them written, and so has a stop. A copy that loses its state without a known cut has it written too, so a lost notice strands no memory.
+
+## What a crash finds
+
+| option | why not |
+|---|---|
+| A copy in a standby's memory. Not built | Every turn would send its state, and take memory twice where it is already full |
+| An earlier state in the session's record. Not built | The blocks that follow have taken its positions, so engines would need a new call to read it |
+| **Put one by its keys now and then, freed with the session** | |
+
+Engines already step back by keys to the nearest checkpoint. The put shares the chunk, and happens behind the turn. Whether a state is such a *milestone* follows from
+the session's size alone, so a new home needs no history: each time that passes a multiple of sixteen states. That adds a sixteenth to the writes, and a crash costs at most that stretch of blocks.
+A rewind may drop the blocks before the last milestone, so its state is one too.
+
+## Left
+
+The adapters do not use this yet. They put every checkpoint by its keys, which writes it.
+The replayer charges a missed state its whole context, and does not step back, so milestones only cost it writes.
