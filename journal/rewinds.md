@@ -23,6 +23,7 @@ The last takes the path that a cluster without drives always took, so every read
 
 `SessionOp::Replace` names the epoch, the place and the original's id. It is neither a truncate nor a use, so any node may ask. The home does so 2 s after the cut, once it has seen the copy on the drives.
 A bit in the list says that an entry is a part. The owner looks for those, and does the same for a record that has been idle for 8 s. So nothing depends on the home, or on a message.
+At first that was all, and a session that changed hosts every second was neither idle nor at home for long enough. So the owner also acts on a part that it has seen for half a minute.
 
 **The trap** is a copy of the list that has not heard of a replacement. Catching up cuts a copy at the first id that differs. For a former home that drops bytes which may be the only ones,
 and for a paused home it would shorten the session under a current handle. Epochs cannot tell a replacement from a rewrite, since the rewind itself truncates in the same epoch.
@@ -33,5 +34,5 @@ directory's id and drops its own bytes, so even a collision lists only what was 
 
 - One more commit for each such cut, off the turn's path.
 - An original that was still queued is now written whole, and erased again.
-- The blocks that were cut off stay 2 s longer, or about 20 s if the owner must act.
+- The blocks that were cut off stay 2 s longer, or 20 to 40 s if the owner must act.
 - A part that format 9 stored has no bit. Its next home still finds it by the chunk itself.

@@ -21,6 +21,7 @@ drains and marks need not know, and writing it later takes no commit. Only its w
 
 Unwritten chunks go last and are waited for, so the rule decides only wear, and a wrong guess loses nothing. Both tests look only at the oldest state.
 A reservation that does wait for writes has all of them written, and so has a stop. A copy that loses its state without a known cut has it written too, so a lost notice strands no memory.
+The first version also put off state that a fork had inherited, or that had blocks behind it. No turn replaces those, and a crash would have left a hole, so they are written at once.
 
 ## What a crash finds
 

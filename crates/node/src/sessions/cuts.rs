@@ -2,7 +2,7 @@
 //!
 //! Such a call lists a *part* of the chunk, and waits for nothing: the drives keep a chunk whole while any session lists
 //! a part of it. Soon after, the session's home copies the part to a chunk of its own, sees that on the drives, and has it
-//! listed instead. The shard's owner does the same for the parts that stay in an idle record.
+//! listed instead. The shard's owner does the same for the parts that a home leaves.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -32,6 +32,8 @@ const STEP_TIME: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = STEP_TIME.saturating_mul(8);
 /// An owner leaves a record to its home until it has been idle for this long, and looks for parts as often.
 const PATIENCE: Duration = STEP_TIME.saturating_mul(4);
+/// Or until it has seen the part for this long. A busy session may never rest on one host.
+const MAX_PATIENCE: Duration = PATIENCE.saturating_mul(3);
 /// Its passes are this much further apart for each record, which takes about a thousandth of that to visit.
 const PAUSE_PER_RECORD: Duration = Duration::from_micros(200);
 /// Each pins a chunk and its copy.
@@ -91,15 +93,18 @@ impl Sessions {
     }
 
     async fn replace_part(self: Rc<Self>, session: SessionId, chunk: ChunkId) {
-        let mut pause = STEP_TIME;
+        let (noted, mut pause) = (Instant::now(), STEP_TIME);
         loop {
             sleep(pause).await;
             let _permit = self.parts.attempts.acquire().await;
             let at_home = self.holdings.with_copy(&session, |copy| place_at_home(&session, copy, chunk));
-            let Some(place) = at_home.flatten().or_else(|| self.place_in_idle_record(&session, chunk)) else {
+            let at_home = at_home.flatten().map(|place| (place, true));
+            let Some((place, is_due)) = at_home.or_else(|| self.place_in_record(&session, chunk)) else {
                 break;
             };
-            if Box::pin(self.attempt_replacement(&session, place)).await.is_some() {
+            if (is_due || noted.elapsed() >= MAX_PATIENCE)
+                && Box::pin(self.attempt_replacement(&session, place)).await.is_some()
+            {
                 break;
             }
             pause = MAX_PAUSE.min(2 * pause);
@@ -107,20 +112,17 @@ impl Sessions {
         self.parts.noted.borrow_mut().remove(&(session, chunk));
     }
 
-    fn place_in_idle_record(&self, session: &SessionId, chunk: ChunkId) -> Option<Place> {
+    /// If this node owns the record. It also says whether that is idle.
+    fn place_in_record(&self, session: &SessionId, chunk: ChunkId) -> Option<(Place, bool)> {
         let machine = self.directory.machine();
         let (state, time) = machine.owned_at(self.now(), session.slot())?;
-        let record = state.session(session).filter(|record| time.since(record.used) >= PATIENCE)?;
+        let record = state.session(session)?;
         let (index, chunk, reference) = find(session, state.stamp(), &record.chunks, chunk)?;
         let holders =
             record.holders.iter().rev().filter(|it| it.blocks > reference.position).map(|it| it.node);
         let sources = once(record.home).chain(holders).filter(|it| it.key != self.me.key).take(MAX_SOURCES);
-        Some(Place {
-            epoch: record.epoch,
-            index,
-            want: Want { chunk, sources: sources.collect() },
-            reference,
-        })
+        let want = Want { chunk, sources: sources.collect() };
+        Some((Place { epoch: record.epoch, index, want, reference }, time.since(record.used) >= PATIENCE))
     }
 
     /// It is `None` if that should be tried again.

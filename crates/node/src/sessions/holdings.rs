@@ -203,8 +203,9 @@ impl Holdings {
             self.gained.borrow_mut().remove(session);
         }
         self.attached.borrow_mut().update(session, copy);
-        let lists = |id| copy.is_some_and(|copy| copy.chunks().iter().rev().any(|held| held.chunk.id == id));
-        self.store.disks().copy_changed(session, lists);
+        let state =
+            || copy.into_iter().flat_map(|it| it.chunks().iter().rev()).take_while(|it| it.chunk.is_state);
+        self.store.disks().copy_changed(session, |id| state().any(|held| held.chunk.id == id));
         self.change.notify_waiters();
         if let Some(watcher) = self.watcher.get() {
             watcher(session, copy.map(LocalCopy));

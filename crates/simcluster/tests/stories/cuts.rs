@@ -124,3 +124,19 @@ fn a_home_that_was_paused_while_its_part_was_replaced_goes_on_with_its_handle() 
         Ok(())
     });
 }
+
+#[test]
+fn blocks_that_are_cut_off_leave_the_drives_although_their_session_never_rests_on_a_host() {
+    story(async || {
+        let (sim, truncated) = written().await?;
+        cut(&sim, &truncated).await?;
+
+        let owner = sim.owner_of("truncated", 0).await?;
+        for host in (1..5).filter(|host| *host != owner).cycle().take(120) {
+            assert_eq!(sim.cache(host).open("truncated").await?.resolve().await?.len(), 6);
+            sim.rest(1).await;
+        }
+
+        check_erased(&sim)
+    });
+}

@@ -113,3 +113,17 @@ fn a_crash_leaves_an_earlier_state_also_after_a_rewind_and_a_free_takes_that() {
         Ok(())
     });
 }
+
+#[test]
+fn state_is_written_at_once_if_a_fork_or_later_blocks_depend_on_it() {
+    story(async || {
+        let sim = after_three_turns().await?;
+        sim.cache(0).fork("agent", "child", None).await?;
+        turn(&sim, 0, 3, 4).await?;
+        sim.cache(0).open("agent").await?.append(blocks(5..6)).await?;
+        sim.rest(3).await;
+
+        assert_eq!(written(&sim)?, [3, 4]);
+        Ok(())
+    });
+}

@@ -197,7 +197,7 @@ impl Disks {
 
     /// As of `stamp`, `session` lists `chunks` from position `at` on. They were appended earlier, perhaps to another session.
     pub(crate) fn inherited(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
-        self.backfill(session, striped(session, stamp, at, chunks));
+        self.backfill.push(session, striped(session, stamp, at, chunks));
     }
 
     /// Writes `chunks` of `session`, which are in memory, unless the drives have them or somebody else writes them soon.
@@ -205,7 +205,7 @@ impl Disks {
         self.backfill.push(session, self.states.keep_from(chunks));
     }
 
-    /// The copy of `session` has changed, or has gone.
+    /// The copy of `session` has changed, or has gone. It `lists` some chunks as the state at its end.
     pub(crate) fn copy_changed(&self, session: &SessionId, lists: impl Fn(ChunkId) -> bool) {
         self.states.write_unlisted(session, lists);
     }

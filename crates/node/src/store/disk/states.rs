@@ -55,7 +55,9 @@ impl States {
         self.deferred.borrow_mut().take_if(session, |it| it.reference.is_cut_by(as_of, blocks));
     }
 
-    /// Writes the state that the copy of `session` no longer lists although no cut was heard of. It may live on elsewhere.
+    /// Writes the state with which the copy of `session` no longer ends, although no cut was heard of.
+    ///
+    /// It may live on elsewhere, or later blocks may depend on it.
     pub(super) fn write_unlisted(&self, session: &SessionId, is_listed: impl Fn(ChunkId) -> bool) {
         self.write(self.deferred.borrow_mut().take_if(session, |it| !is_listed(it.chunk.id)));
     }
