@@ -58,7 +58,7 @@ def test_blocks_reach_their_pages_and_no_others_and_come_back(client, device, od
     blocks, order = stored(client, rows), torch.randperm(200).tolist()
     blocks, rows = blocks[70:] + blocks[:70], rows.roll(-70, 0)
     pages = Pages([[other], views])
-    pages.expect_blocks_from(client.arena())
+    pages.follow(client.arena)
 
     pages.load(1, blocks, order[:150], pages.mark())
     read = pages.read(1, order[:150], pages.mark())

@@ -64,7 +64,7 @@ class Worker:
         self._found: SimpleQueue[Found] = SimpleQueue()
         self._loaded: SimpleQueue[tuple[Load, bool]] = SimpleQueue()
         self._saved: SimpleQueue[Saved] = SimpleQueue()
-        pages.expect_blocks_from(layer.arena)
+        pages.follow(lambda: layer.arena)
 
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
@@ -144,7 +144,6 @@ class Worker:
     def _load(self, load: Load, held: Prefix, after: Any) -> None:
         succeeded = False
         try:
-            self._pages.expect_blocks_from(self._layer.arena)
             loaded = 0
             for blocks in held.batches(load.first, load.first + len(load.pages)):
                 self._pages.load(self._full, blocks, load.pages[loaded : loaded + len(blocks)], after)
