@@ -35,7 +35,10 @@ pub(super) async fn check(entry: &Entry) -> Result<()> {
 /// Checks `file` as a publish would.
 #[cfg(feature = "fuzzing")]
 pub async fn check_safetensors(file: bytes::Bytes) -> Result<()> {
-    check(&super::Source::Buffers(vec![(format!("w{SUFFIX}"), file)]).list().await?[0]).await
+    check(
+        &super::Source::Buffers(vec![(format!("w{SUFFIX}"), file)]).list(std::time::Duration::ZERO).await?[0],
+    )
+    .await
 }
 
 #[cfg(test)]
@@ -45,7 +48,12 @@ mod tests {
 
     async fn check_file(header: &str, claimed: u64, data_bytes: usize) -> Result<()> {
         let bytes = [&claimed.to_le_bytes(), header.as_bytes(), &vec![0; data_bytes]].concat();
-        check(&Source::Buffers(vec![("w.safetensors".into(), bytes.into())]).list().await?[0]).await
+        check(
+            &Source::Buffers(vec![("w.safetensors".into(), bytes.into())])
+                .list(std::time::Duration::ZERO)
+                .await?[0],
+        )
+        .await
     }
 
     #[tokio::test]

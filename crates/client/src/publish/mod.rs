@@ -89,7 +89,8 @@ impl Client {
         observer: impl FnMut(Progress) + Send,
     ) -> Result<Published> {
         let (model, version) = (model.parse()?, version.parse()?);
-        let entries = self.deadline().bound("listing the source", source.list()).await??;
+        let deadline = self.deadline();
+        let entries = deadline.bound("listing the source", source.list(deadline.timeout)).await??;
         // Names and counts are checked before the long part.
         let unhashed = |entry: &Entry| Shard {
             name: entry.name.clone(),

@@ -7,18 +7,20 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{GetOptions, ObjectMeta, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, GetOptions, ObjectMeta, ObjectStore, RetryConfig};
 use tensorkeel_core::weights::{MAX_SHARDS, ShardName};
 use tensorkeel_core::{Error, Result};
 
 use super::blocking;
 
 const PIECE_BYTES: u64 = 4 << 20;
-const S3_RETRIES: usize = 4;
+/// A request is signed once for all its retries, and temporary credentials may have only five minutes left.
+const S3_LONGEST_RETRYING: Duration = Duration::from_secs(300);
 const S3_CHECKS: usize = 16;
 
 /// The files of a version. Each becomes a shard, named by its path within the source.
@@ -68,10 +70,11 @@ impl Source {
         if text.contains("://") { Self::Url(text.to_owned()) } else { Self::Path(text.into()) }
     }
 
-    pub(super) async fn list(self) -> Result<Vec<Entry>> {
+    /// A store that is busy is asked again for most of `timeout`, now and at each read.
+    pub(super) async fn list(self, timeout: Duration) -> Result<Vec<Entry>> {
         match self {
             Self::Path(path) => blocking(move || list_path(&path)).await,
-            Self::Url(url) => list_url(&url).await,
+            Self::Url(url) => list_url(&url, timeout).await,
             Self::Buffers(buffers) => {
                 let entry = |(name, bytes): (String, Bytes)| {
                     Ok(Entry { name: name.parse()?, len: bytes.len() as u64, origin: Origin::Memory(bytes) })
@@ -161,7 +164,7 @@ fn list_path(root: &Path) -> Result<Vec<Entry>> {
     Ok(entries)
 }
 
-async fn list_url(url: &str) -> Result<Vec<Entry>> {
+async fn list_url(url: &str, timeout: Duration) -> Result<Vec<Entry>> {
     if url.split('/').nth(2).is_some_and(|host| host.contains('@')) {
         return Err(Error::Invalid("a source must not hold a user or a password".into()));
     }
@@ -174,7 +177,7 @@ async fn list_url(url: &str) -> Result<Vec<Entry>> {
     if endpoints.iter().filter_map(|key| builder.get_config_value(key)).any(|it| it.contains('@')) {
         return Err(Error::Invalid("S3's endpoint must not hold a user or a password".into()));
     }
-    let builder = builder.with_retry(RetryConfig { max_retries: S3_RETRIES, ..RetryConfig::default() });
+    let builder = builder.with_retry(retrying_within(timeout));
     // It fails only if the program has already chosen its cryptography.
     #[allow(deprecated, reason = "ring is far smaller to build than aws-lc, and only downloads use it")]
     let _ = rustls::crypto::ring::default_provider().install_default();
@@ -193,6 +196,13 @@ async fn list_url(url: &str) -> Result<Vec<Entry>> {
             Ok(Entry { name: name.trim_start_matches('/').parse()?, len: object.size, origin })
         })
         .collect()
+}
+
+/// The last attempt comes shortly before `timeout`, so that the caller learns what the store has answered.
+fn retrying_within(timeout: Duration) -> RetryConfig {
+    let (step, usual) = (timeout.min(S3_LONGEST_RETRYING) / 20, BackoffConfig::default());
+    let backoff = BackoffConfig { max_backoff: step.max(usual.init_backoff), ..usual };
+    RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: 18 * step }
 }
 
 /// Leaves out what is in hidden folders, and the empty objects with which consoles mark a folder.
