@@ -16,6 +16,7 @@ from os import ST_RDONLY, statvfs
 from pathlib import Path
 
 from tensorkeel._types import StrPath
+from tensorkeel.engines.single_flight import single_flight
 
 WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
 # In a checkout, this file stands for the weights. It names a version, and has the digest of its contents.
@@ -31,6 +32,8 @@ _TICK_S = 2.0
 # Smaller files are hashed every time, which is quicker than waiting for a tick.
 _REMEMBERED_BYTES = 16 << 20
 _SAMPLES, _SAMPLE_BYTES = 64, 4096
+# A process that hashes more slowly than this is taken for paused, and not waited for.
+_LEAST_PATIENCE_S, _SLOWEST_BYTES_PER_S = 60, 100e6
 _PROCESS = os.urandom(16)
 
 
@@ -175,6 +178,22 @@ def _downloaded(repository: str, revision: str | None, config: str) -> Path:
 
 def _hash_files(files: list[Path]) -> list[str]:
     """SHA-256 of each. A large one is read only once for as long as it is not touched."""
+    stats = {file: file.stat() for file in files}
+    large = {file: it for file, it in stats.items() if it.st_size >= _REMEMBERED_BYTES}
+    small = [file for file in files if file not in large]
+    found = dict(zip(small, _hash_each(small), strict=True))
+    if large:
+        # The ranks of an engine start together. Two images that are mounted at once differ in their device.
+        name = digest(
+            [[file, it.st_dev, it.st_ino, it.st_size, it.st_ctime_ns] for file, it in large.items()]
+        )
+        patience_s = _LEAST_PATIENCE_S + sum(it.st_size for it in large.values()) / _SLOWEST_BYTES_PER_S
+        hashes = single_flight(cache_dir() / "hashing" / name, lambda: _hash_each(list(large)), patience_s)
+        found.update(zip(large, hashes, strict=True))
+    return [found[file] for file in files]
+
+
+def _hash_each(files: list[Path]) -> list[str]:
     notes = [_note_for(file) for file in files]
     # Timed here, since the clock that stamps the files may be another machine's.
     settled_at = time.monotonic() + _TICK_S
