@@ -27,7 +27,8 @@ class Model:
     """Keeps a device busy with products of matrices, launched from Python as an engine's are."""
 
     def __init__(self, device: torch.device) -> None:
-        self._runtime, self._stream = torch.get_device_module(device), torch.get_device_module(device).Stream()
+        self._runtime = torch.get_device_module(device)
+        self._stream = self._runtime.Stream()
         side, dtype = (4096, torch.bfloat16) if device.type == "cuda" else (8, torch.float32)
         self._matrix = torch.randn(side, side, dtype=dtype, device=device)
         self.alone_s = statistics.median(self._step() for _ in range(50))
@@ -106,7 +107,8 @@ class Turn:
         if (registrar := self.pages.registrar) is None:
             return "nothing is registered without a GPU"
         seconds = until(lambda: registrar.refusal or registrar.registered_bytes == layer.arena.size)
-        return f"registered {registrar.registered_bytes >> 20} MiB in {seconds:.2f} s, refusal: {registrar.refusal}"
+        mib = registrar.registered_bytes >> 20
+        return f"registered {mib} MiB in {seconds:.2f} s, refusal: {registrar.refusal}"
 
     def close(self) -> None:
         self.pages.close()

@@ -16,4 +16,4 @@ Copying the views into private memory needs no agreement, but would copy shared 
 **Cost.** A connection keeps one more descriptor, and a copy of each view's spans. One that has ended looks for memory to free once a second, while it lasts.
 
 **What stays.** The parts of the index that were in use. The whole arena, while an engine is stopped or has no `/proc`, since nobody else knows what it views.
-A GPU's driver holds the pages that were registered with it, punched or not, until the vLLM worker registers the next arena at its next load. That is from reading, and was not run on a GPU.
+A GPU's driver holds the pages that were registered with it, punched or not, until they are unregistered. The vLLM worker [does that as soon as it misses the node](registering-the-arena.md).

@@ -59,6 +59,7 @@ the price of a second round trip.
 
 The arena is registered read-only with the CUDA driver, through the mapping that blocks already lie in, so that no write access is needed. This is **not measured**: no GPU could be
 had. `engines/dma_copy.py` is the measurement, and has itself never run. The first thing to learn from it is whether the driver accepts a read-only registration of a `memfd`.
+One call for all of it has since given way to [parts and a ring](registering-the-arena.md).
 
 ## A few large copies
 

@@ -157,7 +157,7 @@ class Registrar:
 
 
 class _Driver:
-    """NVIDIA's driver. A refusal by CUDA's runtime would fail PyTorch's next launch, and one here does not."""
+    """NVIDIA's driver. A refusal by CUDA's runtime would fail PyTorch's next launch, unlike one here."""
 
     def __init__(self) -> None:
         self._library = ctypes.CDLL("libcuda.so.1")

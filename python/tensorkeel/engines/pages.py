@@ -81,8 +81,9 @@ class Pages:
 
     def close(self) -> None:
         """Undoes the registration, and ends the threads. Nothing may be loaded afterwards."""
-        for helper in filter(None, (self.registrar, self._ring)):
-            helper.close()
+        for helper in (self.registrar, self._ring):
+            if helper is not None:
+                helper.close()
 
     @property
     def _on_gpu(self) -> bool:
@@ -129,7 +130,9 @@ def _copy(sources: Sequence[Range], target: torch.Tensor) -> None:
         at += size
 
 
-def _columns(views: Sequence[torch.Tensor], rows: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+def _columns(
+    views: Sequence[torch.Tensor], rows: torch.Tensor
+) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
     """Each view, with the columns of ``rows`` that belong to it."""
     columns = rows.view(views[0].dtype).split([view.shape[1:].numel() for view in views], dim=1)
     for view, part in zip(views, columns, strict=True):
