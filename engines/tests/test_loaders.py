@@ -10,9 +10,11 @@ import torch
 import transformers
 from harness.models import TINY, TINY_RETRAINED
 from safetensors.torch import load_file, save_file
+from strict_cuda import is_in_an_arena
 from support import cluster_of
 from tensorkeel.engines.checkout import checkout
 from tensorkeel.engines.identity import model_settings
+from tensorkeel.engines.tensors import detach_kept
 from tensorkeel.engines.transformers import load
 from tensorkeel.engines.vllm.loader import TensorkeelLoader
 from transformers import AutoConfig, AutoModelForCausalLM, GenerationConfig
@@ -314,3 +316,69 @@ def test_narrow_floats_arrive_as_safetensors_reads_them(publish, tmp_path):
     for name, expected in load_file(tmp_path / "model.safetensors").items():
         assert (loaded[name].dtype, loaded[name].shape) == (expected.dtype, expected.shape)
         assert torch.equal(loaded[name].view(torch.uint8), data)
+
+
+def test_vllm_gets_views_that_a_model_may_change_for_itself_alone(publish):
+    published = publish({"model.safetensors": FINAL})
+    changed, other = by_vllm(published), by_vllm(published)
+    assert all(is_in_an_arena(tensor.data_ptr()) for tensor in changed.values())
+
+    for tensor in changed.values():
+        tensor.add_(1)
+
+    assert same(changed, {name: tensor + 1 for name, tensor in FINAL.items()})
+    assert same(other, FINAL)
+    assert same(by_transformers(published), FINAL)
+
+
+def test_what_a_model_keeps_is_its_own_after_the_load(publish, monkeypatch):
+    tensors = {name: torch.rand(300, 1000) for name in ("changed", "dropped", "sliced")}
+    published, kept = publish({"model.safetensors": tensors}), {}
+
+    def load_weights(*_):
+        given = by_vllm(published)
+        kept.update(changed=given["changed"].neg_(), sliced=torch.nn.Parameter(given["sliced"][7:9].t()))
+
+    monkeypatch.setattr(TensorkeelLoader.__base__, "load_weights", load_weights)
+    TensorkeelLoader(LoadConfig()).load_weights(None, SimpleNamespace(config_format="auto"))
+
+    assert same(kept, {"changed": -tensors["changed"], "sliced": tensors["sliced"][7:9].t()})
+    assert not any(is_in_an_arena(tensor.data_ptr()) for tensor in kept.values())
+
+
+def test_the_end_of_one_load_leaves_another_that_is_under_way_alone(publish):
+    source = TensorkeelLoader.Source(str(checkout(*publish({"model.safetensors": FINAL}))), None)
+    tensors = TensorkeelLoader(LoadConfig())._get_weights_iterator(source)
+    first = next(tensors)
+
+    detach_kept()
+
+    assert same(dict([first, *tensors]), FINAL)
+
+
+def test_a_rank_gets_what_vllms_own_loader_gives_it_and_in_that_order(publish, tmp_path):
+    experts = {f"layers.0.mlp.experts.{at}.up_proj.weight": torch.rand(4) for at in range(4)}
+    odd = {"empty": torch.ones(0, 3), "scalar": torch.tensor(3), "flags": torch.tensor([True, False])}
+    files = {"m-10.safetensors": odd, "m-9.safetensors": experts, "m-1.safetensors": {"mtp": torch.ones(1)}}
+    published = publish(files)
+
+    def given(kind, folder):
+        loader = kind(LoadConfig())
+        loader.local_expert_ids = {1, 2}
+        source = kind.Source(str(folder), None, is_unused_weight=lambda name: name == "mtp")
+        return dict(loader._get_weights_iterator(source))
+
+    ours, theirs = given(TensorkeelLoader, checkout(*published)), given(TensorkeelLoader.__base__, tmp_path)
+
+    assert (list(ours), len(ours)) == (list(theirs), 5)
+    assert same(ours, theirs)
+
+
+def test_a_shard_whose_header_is_not_padded_gives_aligned_tensors(publish, tmp_path):
+    header = b'{"w":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}}'.ljust(57)
+    data = torch.tensor([1.0, 2.0]).numpy().tobytes()
+    (tmp_path / "model.safetensors").write_bytes(len(header).to_bytes(8, "little") + header + data)
+
+    tensor = by_vllm(publish({}))["w"]
+
+    assert (tensor.tolist(), tensor.data_ptr() % 4) == ([1.0, 2.0], 0)

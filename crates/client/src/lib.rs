@@ -63,4 +63,4 @@ pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};
 pub use tensors::Tensor;
 pub use turn::{Prompt, Turn, TurnStream};
 pub use watch::Watch;
-pub use weights::{Shard, Weights};
+pub use weights::{PrivateShard, Shard, Weights};

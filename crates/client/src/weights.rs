@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Opened, Request, Response, Rollout, Selection, WeightsRequest, WeightsResponse,
+    Opened, Piece, Request, Response, Rollout, Selection, WeightsRequest, WeightsResponse,
 };
 use tensorkeel_core::weights::{Blob, Hash, Manifest, ModelName, ShardName, VersionName};
 use tensorkeel_core::{Error, Name, Result};
-use tensorkeel_memory::Joined;
+use tensorkeel_memory::{Joined, PrivateExtent};
 
 use crate::Client;
 use crate::connection::{Connection, Effect, answered};
@@ -32,7 +32,12 @@ struct Pinned {
     connection: Arc<Connection>,
     opened: Opened,
     /// For each shard, where it lies, once it is known to have arrived.
-    places: Vec<OnceLock<Joined>>,
+    places: Vec<OnceLock<Place>>,
+}
+
+struct Place {
+    pieces: Vec<Piece>,
+    joined: Joined,
 }
 
 /// One whole, verified file of a model. It dereferences to its bytes.
@@ -40,6 +45,13 @@ struct Pinned {
 pub struct Shard {
     pinned: Arc<Pinned>,
     position: usize,
+}
+
+/// A shard that is mapped copy-on-write: this process may change it, and copies only the pages that it changes.
+#[derive(Debug)]
+pub struct PrivateShard {
+    extent: PrivateExtent,
+    pin: Option<Shard>,
 }
 
 impl Client {
@@ -157,7 +169,7 @@ impl Weights {
         for (at, pieces) in awaited.into_iter().zip(found) {
             connection.wire.pins.add_weights(opened.pin, &pieces);
             let joined = connection.mapping.join(&pieces)?;
-            places[at].get_or_init(|| joined);
+            places[at].get_or_init(|| Place { pieces, joined });
         }
         Ok(())
     }
@@ -189,16 +201,40 @@ impl Shard {
             .then_some(())
             .ok_or_else(|| Error::Miss(format!("shard {} does not match its hash", self.name())))
     }
+
+    /// Maps it once more, for a loader whose model may write to what it is given.
+    pub fn map_privately(&self) -> Result<PrivateShard> {
+        let Connection { mapping, filler, .. } = &*self.pinned.connection;
+        let extent = mapping.join_privately(filler, &self.place().pieces)?;
+        Ok(PrivateShard { extent, pin: Some(self.clone()) })
+    }
+
+    fn place(&self) -> &Place {
+        self.pinned.places[self.position].get().expect("a shard is made only once it has arrived")
+    }
+}
+
+impl PrivateShard {
+    /// Its addresses in this process, which can be read and written for as long as this lives.
+    pub fn addresses(&self) -> Range<usize> {
+        self.extent.addresses()
+    }
+
+    /// Copies the bytes in `kept` where they are, zeroes the others, and stops pinning the model.
+    ///
+    /// What another thread writes meanwhile may be lost.
+    pub fn detach(&mut self, kept: &[Range<usize>]) -> Result<()> {
+        self.extent.detach(kept)?;
+        self.pin.take();
+        Ok(())
+    }
 }
 
 impl Deref for Shard {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        let Pinned { connection, places, .. } = &*self.pinned;
-        connection
-            .mapping
-            .extent(places[self.position].get().expect("a shard is made only once it has arrived"))
+        self.pinned.connection.mapping.extent(&self.place().joined)
     }
 }
 

@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::io::{self, IoSlice, Seek, SeekFrom};
 use std::mem;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -66,6 +66,12 @@ struct Part<'a> {
     is_mapped: bool,
     /// The block's key, if this is its last part.
     ends: Option<&'a [u8]>,
+}
+
+impl AsFd for Filler {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
 }
 
 impl Filler {

@@ -80,12 +80,7 @@ impl Mapping {
             [piece] => self.arena.check(piece).map(|_| Joined(Layout::InPlace(piece))),
             _ => self.arena.stitch(pieces).map(|region| Joined(Layout::Stitched(region))),
         };
-        joined.map_err(|error| match error.kind() {
-            io::ErrorKind::OutOfMemory => {
-                Error::Full(format!("cannot map weights; raise vm.max_map_count: {error}"))
-            }
-            _ => Error::Invalid(format!("cannot map weights: {error}")),
-        })
+        joined.map_err(unmappable)
     }
 
     /// The bytes of an extent that this mapping has joined, which the caller must keep pinned while it uses them.
@@ -129,6 +124,15 @@ impl<'a> SpanView<'a> {
         // SAFETY: nobody writes the blocks of a resident chunk.
         let data = unsafe { self.arena.bytes(place.offset, place.len as usize) }?;
         Some(BlockView { key: self.manifest.key(entry)?, version: entry.version(), data })
+    }
+}
+
+pub(crate) fn unmappable(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::OutOfMemory => {
+            Error::Full(format!("cannot map weights; raise vm.max_map_count: {error}"))
+        }
+        _ => Error::Invalid(format!("cannot map weights: {error}")),
     }
 }
 

@@ -13,7 +13,7 @@ use tensorkeel_core::engine::Piece;
 /// The size of a huge page. A mapping can use them only if its address is a multiple of this.
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// A shared mapping of a memory file that cannot shrink, or of pieces of one.
+/// A mapping of a memory file that cannot shrink, or of pieces of one. It is shared unless it was made privately.
 #[derive(Debug)]
 pub(crate) struct Region {
     start: NonNull<u8>,
@@ -98,6 +98,46 @@ impl Region {
             offset += len;
         }
         Ok(region)
+    }
+
+    /// Maps `pieces` of `file` side by side, copy-on-write. Each starts on a page, and all but the last end on one.
+    pub(crate) fn map_privately(file: impl AsFd, pieces: &[Piece]) -> io::Result<Self> {
+        let (region, mut offset) = (Self::reserve(pieces.iter().map(|piece| piece.len as usize).sum())?, 0);
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED;
+        for piece in pieces {
+            let (target, len) = (region.start.as_ptr().wrapping_add(offset).cast(), piece.len as usize);
+            // SAFETY: the file replaces only a part of the range that was just reserved.
+            unsafe { mm::mmap(target, len, ProtFlags::READ | ProtFlags::WRITE, flags, &file, piece.offset) }?;
+            offset += len;
+        }
+        region.advise(0, region.len, Advice::LeaveOutOfDumps)?;
+        Ok(region)
+    }
+
+    /// Puts anonymous memory in the place of a private mapping, with only the bytes of `kept`.
+    ///
+    /// To write to each page would copy it too, but the mapping would keep all of a dead node's file in memory.
+    pub(crate) fn replace_by_copy(&mut self, kept: &[Piece]) -> io::Result<()> {
+        let sources = kept.iter().map(|&piece| self.check(piece)).collect::<io::Result<Vec<_>>>()?;
+        let (len, flags) = (self.len, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        if len == 0 {
+            return Ok(());
+        }
+        // SAFETY: each piece lies within both mappings, which are equally long. No slice of this one is borrowed.
+        unsafe {
+            let copy = mm::mmap_anonymous(ptr::null_mut(), len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
+            for (source, piece) in sources.into_iter().zip(kept) {
+                source
+                    .copy_to_nonoverlapping(copy.cast::<u8>().add(piece.offset as usize), piece.len as usize);
+            }
+            if let Err(error) =
+                mm::mremap_fixed(copy, len, len, MremapFlags::MAYMOVE, self.start.as_ptr().cast())
+            {
+                mm::munmap(copy, len)?;
+                return Err(error.into());
+            }
+        }
+        Ok(())
     }
 
     /// Where `piece` starts, unless it reaches beyond the file.

@@ -15,6 +15,7 @@ mod errors;
 mod memory;
 mod models;
 mod operator;
+mod private_shard;
 mod process;
 mod session;
 mod stream;
@@ -43,6 +44,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<stream::Stream>()?;
     module.add_class::<turn::Turn>()?;
     module.add_class::<watch::Watch>()?;
+    module.add_class::<private_shard::PrivateShard>()?;
     module.add_class::<weights::Weights>()?;
     Ok(())
 }

@@ -11,6 +11,7 @@ use crate::call::Call;
 use crate::client::Client;
 use crate::dlpack::{Element, Layout};
 use crate::memory::Memory;
+use crate::private_shard::PrivateShard;
 use crate::process::Local;
 
 #[pymethods]
@@ -71,6 +72,11 @@ impl Weights {
         Ok(Call::new(
             async move { Ok::<_, Error>(Memory::new(Bytes::from_owner(weights.shard(&name).await?))) },
         ))
+    }
+
+    fn private_shard(&self, name: String, timeout: Timeout) -> PyResult<Call> {
+        let weights = self.within(timeout)?;
+        Ok(Call::new(async move { weights.shard(&name).await?.map_privately().map(PrivateShard::new) }))
     }
 
     /// Gives the tensor's memory, its dtype's name and its shape.

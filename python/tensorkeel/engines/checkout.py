@@ -11,10 +11,12 @@ import argparse
 import hashlib
 import json
 import logging
+import os
+import shutil
 import sys
 import tempfile
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -82,6 +84,13 @@ def open_tensors(
     client: tk.Client, folder: StrPath, weights: tk.Weights, shards: Sequence[str]
 ) -> tk.Weights:
     """Only these ``shards`` of what `open_weights` gave, since a folder may also hold earlier saves."""
+    check_shards(weights, shards)
+    model = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())["model"]
+    return client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S)
+
+
+def check_shards(weights: tk.Weights, shards: Sequence[str]) -> None:
+    """Raises `ValueError` unless they are safetensors, and agree in the tensors that several have."""
     if not shards or not all(shard.endswith(".safetensors") for shard in shards):
         raise ValueError(f"tensorkeel cannot load version {weights.version}: its model is not in safetensors")
     seen: dict[str, tuple[str, object]] = {}
@@ -92,8 +101,21 @@ def open_tensors(
                 raise ValueError(
                     f"tensorkeel cannot load version {weights.version}: {other} and {shard} differ in {name}"
                 )
-    model = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())["model"]
-    return client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S)
+
+
+@contextmanager
+def mirror(folder: Path, weights: tk.Weights) -> Iterator[str]:
+    """A temporary folder like the one that was published, in which an engine's own code can choose shards."""
+    with tempfile.TemporaryDirectory() as scratch:
+        _fill_mirror(folder, weights, Path(scratch))
+        yield scratch
+
+
+def tensor_entries(shard: memoryview) -> tuple[dict[str, Any], memoryview]:
+    """What its header says of each tensor, and the bytes that their offsets refer to."""
+    header, data = _split(shard)
+    header.pop(_METADATA, None)
+    return header, data
 
 
 def hollow(shard: memoryview) -> bytes:
@@ -123,6 +145,23 @@ def _warn_if_stale(model: str, weights: tk.Weights) -> None:
             model,
             weights.version,
         )
+
+
+def _fill_mirror(root: Path, weights: tk.Weights, scratch: Path) -> None:
+    """Links to the checkout's files, and a hollow file for each shard that it lacks."""
+    headers = shutil.ignore_patterns(f"*{_HEADERS}")
+    shutil.copytree(root.absolute(), scratch, ignore=headers, copy_function=os.symlink, dirs_exist_ok=True)
+    for name in weights.shards:
+        if name.endswith(".safetensors") and not (file := scratch / name).exists():
+            file.parent.mkdir(parents=True, exist_ok=True)
+            with suppress(ValueError):  # It is missed if it is needed.
+                file.write_bytes(hollow(weights.shards[name]))
+    # vLLM takes an index without metadata, and transformers would not.
+    for file in scratch.rglob("*.safetensors.index*.json"):
+        with suppress(ValueError, TypeError):
+            index = {"metadata": {}} | json.loads(file.read_text())
+            file.unlink()
+            file.write_text(json.dumps(index))
 
 
 def _top_shards(weights: tk.Weights) -> list[str]:
@@ -189,8 +228,7 @@ def _split(shard: memoryview) -> tuple[dict[str, Any], memoryview]:
 
 def _tensors_in(shard: memoryview) -> dict[str, object]:
     """The dtype, shape and bytes of each."""
-    header, data = _split(shard)
-    header.pop(_METADATA, None)
+    header, data = tensor_entries(shard)
     return {name: (it["dtype"], it["shape"], data[slice(*it["data_offsets"])]) for name, it in header.items()}
 
 

@@ -1,6 +1,10 @@
-"""What SGLang's storage backend must know of the time before it was attached. SGLang loads this by itself."""
+"""Lets SGLang load a checkout, and notes for the storage backend what happens before that is attached.
+
+SGLang loads this by itself.
+"""
 
 import os
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -28,6 +32,9 @@ def register() -> None:
     updater = f"{managers}.scheduler_components.weight_updater.SchedulerWeightUpdaterManager"
     HookRegistry.register(f"{managers}.scheduler.Scheduler.__init__", _before_load, HookType.BEFORE)
     HookRegistry.register(f"{updater}._observe_weight_load", _before_update, HookType.BEFORE)
+    loader = "sglang.srt.model_loader.loader.DefaultModelLoader"
+    HookRegistry.register(f"{loader}._get_weights_iterator", _around_reading, HookType.AROUND)
+    HookRegistry.register(f"{loader}.load_model", _after_load, HookType.AFTER)
 
 
 def config_file(model: Any) -> str:
@@ -62,6 +69,21 @@ def _before_load(*_: Any, **__: Any) -> None:
         process.stamps[file] = identity.stamp(file)
     for adapter in lora.lora_paths if lora.enable_lora else ():
         process.stamps[adapter.lora_path] = identity.stamp(adapter.lora_path, config="adapter_config.json")
+
+
+def _around_reading(read: Callable[..., Any], loader: Any, source: Any, **options: Any) -> Any:
+    if not os.path.exists(os.path.join(source.model_or_path, identity.CHECKOUT_MARKER)):
+        return read(loader, source, **options)
+    from tensorkeel.engines.sglang_loader import weights_of
+
+    return weights_of(loader, source)
+
+
+def _after_load(model: Any, /, *_: Any, **__: Any) -> Any:
+    from tensorkeel.engines.tensors import detach_kept
+
+    detach_kept()
+    return model
 
 
 def _before_update(*_: Any, **__: Any) -> None:

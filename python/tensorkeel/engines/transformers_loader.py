@@ -6,21 +6,16 @@ Anything else that reads a hollow shard finds tensors of no size, and fails.
 """
 
 import dataclasses
-import json
 import os
-import shutil
-import tempfile
 from collections.abc import Callable
-from contextlib import suppress
 from contextvars import ContextVar
 from functools import wraps
-from pathlib import Path
 from typing import Any, NoReturn
 
 import transformers
 
 import tensorkeel as tk
-from tensorkeel.engines.checkout import checkout, hollow, open_tensors, open_weights
+from tensorkeel.engines.checkout import checkout, mirror, open_tensors, open_weights
 
 
 @dataclasses.dataclass
@@ -64,7 +59,7 @@ def load(
     if (architecture := _architecture(config)) is None:
         refuse(f"transformers has no class {config.architectures[0]}")
 
-    with open_weights(client, root) as weights, tempfile.TemporaryDirectory() as scratch:
+    with open_weights(client, root) as weights, mirror(root, weights) as scratch:
 
         def tensors_of(files: list[str]) -> dict[str, Any]:
             shards = [os.path.relpath(file, scratch) for file in files]
@@ -75,7 +70,6 @@ def load(
                     name: t.torch() if shared else t.torch().clone() for name, t in chosen.tensors.items()
                 }
 
-        _mirror(root, weights, Path(scratch))
         token = _under_way.set(this := _Load(tensors_of))
         try:
             loaded = architecture.from_pretrained(scratch, subfolder=subfolder, **options)
@@ -99,22 +93,6 @@ def _architecture(config: Any) -> Any:
     if (not name or name.endswith("ForCausalLM")) and not (named and isinstance(config, named.config_class)):
         return transformers.AutoModelForCausalLM
     return named
-
-
-def _mirror(root: Path, weights: tk.Weights, scratch: Path) -> None:
-    """Links to the checkout's files, and a hollow file for each shard that it lacks."""
-    shutil.copytree(root.absolute(), scratch, copy_function=os.symlink, dirs_exist_ok=True)
-    for name in weights.shards:
-        if name.endswith(".safetensors") and not (file := scratch / name).exists():
-            file.parent.mkdir(parents=True, exist_ok=True)
-            with suppress(ValueError):  # It is missed if it is needed.
-                file.write_bytes(hollow(weights.shards[name]))
-    # vLLM takes an index without metadata, and transformers would not.
-    for file in scratch.rglob("*.safetensors.index*.json"):
-        with suppress(ValueError, TypeError):
-            index = {"metadata": {}} | json.loads(file.read_text())
-            file.unlink()
-            file.write_text(json.dumps(index))
 
 
 def _install() -> None:

@@ -2,14 +2,18 @@
 
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import PurePosixPath
 from typing import Any
 
 import torch
 from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
+from vllm.model_executor.model_loader.ep_weight_filter import should_skip_weight
+from vllm.model_executor.model_loader.weight_utils import _natural_sort_key
 
 import tensorkeel as tk
-from tensorkeel.engines.checkout import indexed_shards, open_tensors, open_weights
+from tensorkeel.engines.checkout import indexed_shards, open_weights, tensor_entries
+from tensorkeel.engines.tensors import detach_kept, private_tensors
 
 
 class TensorkeelLoader(DefaultModelLoader):
@@ -20,21 +24,26 @@ class TensorkeelLoader(DefaultModelLoader):
     def load_weights(self, model: Any, model_config: Any) -> None:
         self._config_format = model_config.config_format
         super().load_weights(model, model_config)
+        detach_kept()
 
     def download_model(self, model_config: Any) -> None:
-        with open_weights(tk.connect(), model_config.model) as weights:
+        with open_weights(tk.connect(lightly=True), model_config.model) as weights:
             weights.wait()
 
     def _get_weights_iterator(self, source: Any) -> Iterator[tuple[str, torch.Tensor]]:
         self.counter_before_loading_weights = time.perf_counter()
-        client, folder = tk.connect(), source.model_or_path
-        with (
-            open_weights(client, folder) as weights,
-            open_tensors(client, folder, weights, _shards_of(weights, source, self._config_format)) as chosen,
-        ):
-            for name, tensor in chosen.tensors.items():
-                # Some models change or keep what they are given, and the node's memory is read-only.
-                yield source.prefix + name, tensor.torch().clone()
+        with open_weights(tk.connect(lightly=True), source.model_or_path) as weights:
+            shards = sorted(_shards_of(weights, source, self._config_format), key=_natural_sort_key)
+            shards = [shard for shard in shards if _is_used(weights, shard, source)] or shards
+            is_skipped = partial(should_skip_weight, local_expert_ids=self.local_expert_ids)
+            for name, tensor in private_tensors(weights, shards, is_skipped):
+                yield source.prefix + name, tensor
+
+
+def _is_used(weights: tk.Weights, shard: str, source: Any) -> bool:
+    if source.is_unused_weight is None or not shard.endswith(".safetensors"):
+        return True
+    return not all(map(source.is_unused_weight, tensor_entries(weights.shards[shard])[0]))
 
 
 def _shards_of(weights: tk.Weights, source: Any, config_format: str) -> list[str]:
