@@ -20,7 +20,6 @@ from tensorkeel.engines.staging import pinned
 
 LAYERS = 32
 TIMEOUT_S = 120
-SAVE_BATCH_BYTES = 32 << 20
 
 
 class Model:
@@ -97,9 +96,7 @@ class Turn:
     def save(self, client: tk.Client) -> None:
         """In batches, as vLLM's worker does."""
         session = client.cache("dma").open(name := os.urandom(8).hex())
-        step = max(1, SAVE_BATCH_BYTES // self.pages.block_bytes[0])
-        for at in range(0, len(self.order), step):
-            buffers = self.pages.read(0, self.order[at : at + step], self.pages.mark())
+        for buffers in self.pages.read_ahead(0, self.order, self.pages.mark()):
             session.append([os.urandom(16) for _ in buffers], buffers, timeout=TIMEOUT_S)
         client.cache("dma").free(name)
 

@@ -27,6 +27,8 @@ A part with a page in swap counts as not backed, and its loads take the ring.
 A load had one buffer and one stream, so each copy waited for the scatter before it. It now has two buffers, a stream for the bus and one for kernels, both of high priority.
 Only the scatter waits for the model's last step, so the first 64 MiB cross the bus meanwhile. A stream for each buffer would need no events, but two copies that share the bus end together, and both would then scatter while it idles.
 
+A save now reads its next 32 MiB while it appends the last. That hides the bus, but the append's copy and hash, measured earlier at 4.2 to 5.2 GB/s, remain its limit. Four requests save at once.
+
 ## The stand-in
 
 `engines/tests/strict_cuda.py` runs queued work only when somebody waits for it, so a missing wait gives wrong bytes each time, and not by luck.

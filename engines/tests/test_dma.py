@@ -214,6 +214,19 @@ def test_a_read_waits_for_the_model_and_ends_with_the_bytes(cuda, cache, rows):
     assert all(stream.priority < 0 for stream in cuda.streams[1:])
 
 
+def test_the_next_batch_is_read_while_one_is_stored_and_none_after_the_end(cuda, cache, rows, monkeypatch):
+    cache.view.copy_(rows.unflatten(1, (3, -1)))
+    reads, read = [], cache.pages.read
+    monkeypatch.setattr(cache.pages, "read", lambda *arguments: reads.append(read(*arguments)) or reads[-1])
+
+    with closing(cache.pages.read_ahead(0, cache.order, None)) as batches:
+        next(batches)
+    assert len(reads) == 2
+
+    buffers = [buffer for batch in cache.pages.read_ahead(0, cache.order, None) for buffer in batch]
+    assert torch.equal(torch.stack(list(map(torch.from_numpy, buffers))), rows[cache.order])
+
+
 def test_a_load_that_fails_leaves_no_copy_under_way(cuda, cache, client, blocks):
     odd = stored(client.cache("odd"), torch.ones((1, 64), dtype=torch.uint8))
     cache.pages.read(0, [0], None)

@@ -6,7 +6,8 @@ is filled. What is not registered with the driver goes through a ring of pinned 
 """
 
 import ctypes
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from itertools import groupby
 from typing import Any
@@ -36,7 +37,7 @@ class Pages:
             raise ValueError(f"caches on {self._device.type} are not supported")
         self._staging_bytes = max(STAGING_BYTES, *self.block_bytes)
         self._inward = staging.Lane(self._device, 2, self._staging_bytes)
-        # A save reads no more than one buffer at a time.
+        # A save waits for the node, which takes a buffer far more slowly than the bus gives it.
         self._outward = staging.Lane(self._device, 1, self._staging_bytes)
         self._ring = staging.Ring(self._device, self._staging_bytes) if self._on_gpu else None
 
@@ -73,6 +74,21 @@ class Pages:
                 with lane.using(buffer, lane.bus):
                     blocks[batch].copy_(rows, non_blocking=True)
         return list(blocks.numpy())
+
+    def read_ahead(self, group: int, pages: Sequence[int], after: Any) -> Generator[list[Any], None, None]:
+        """As `read`, in batches that bound the memory. The next is read while the caller stores this one.
+
+        No page is read once the generator has ended or been closed.
+        """
+        step = self._staging_bytes // self.block_bytes[group]
+        batch = self.read(group, pages[:step], after)
+        with ThreadPoolExecutor(1, "tensorkeel-read") as reader:
+            for at in range(step, len(pages), step):
+                coming = reader.submit(self.read, group, pages[at : at + step], after)
+                yield batch
+                batch = coming.result()
+        if batch:
+            yield batch
 
     def follow(self, arena: Callable[[], tk.Arena | None]) -> None:
         """From now on keeps registered for DMA whatever ``arena`` gives, if there is a GPU. Call it once."""

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import closing
 from dataclasses import dataclass, field
 from queue import SimpleQueue
 from threading import Event
@@ -20,8 +21,6 @@ from tensorkeel.engines.vllm.scheduler import MAX_WAITING_WITH_PINS
 T = TypeVar("T")
 
 _SAVE_LANES = 4
-# Bounds the staging memory of a lane.
-_SAVE_BATCH_BYTES = 32 << 20
 
 logger = logging.getLogger("tensorkeel")
 
@@ -157,16 +156,17 @@ class Worker:
     def _save(self, context: Context, save: Save, after: Any) -> None:
         confirmed = False
         try:
-            step = max(1, _SAVE_BATCH_BYTES // self._pages.block_bytes[save.group])
-            for at in range(0, len(save.pages), step):
-                if not save.is_carried and not context.accepts(save.first + at):
-                    return
-                keys = save.keys[at : at + step]
-                buffers = self._pages.read(save.group, save.pages[at : at + step], after)
-                if save.is_carried:
-                    context.carry(keys, buffers)
-                elif not context.save(save.first + at, keys, buffers):
-                    return
+            if not save.is_carried and not context.accepts(save.first):
+                return
+            with closing(self._pages.read_ahead(save.group, save.pages, after)) as batches:
+                at = 0
+                for buffers in batches:
+                    keys = save.keys[at : at + len(buffers)]
+                    if save.is_carried:
+                        context.carry(keys, buffers)
+                    elif not context.save(save.first + at, keys, buffers):
+                        return
+                    at += len(buffers)
             confirmed = True
         finally:
             self._saved.put(Saved(save.number, confirmed))
