@@ -103,3 +103,31 @@ def test_only_the_end_of_our_load_frees_the_pages_of_a_request_that_ended_during
     freed = {report: freed_by(report, reports[report]) for report in order}
 
     assert freed == {"sending": {"computing"}, "recving": {"loading"}}
+
+
+@pytest.mark.parametrize("theirs", [["a", "b"], ["a", "c"], ["a"]], ids=["same", "other rank", "fewer ranks"])
+def test_a_decoder_waits_only_for_a_prefiller_of_its_own_namespace(theirs, monkeypatch):
+    def started(namespaces):
+        engine = connect(ranks=len(namespaces))
+        greetings = {(0, rank): connector.Greeting(name) for rank, name in enumerate(namespaces)}
+        engine.set_xfer_handshake_metadata_pp_aware(greetings)
+        return engine
+
+    monkeypatch.setattr(connector, "logger", logger := MagicMock())
+    _, told = started(theirs).request_finished(request("prefill", {"do_remote_decode": True}), [])
+    decoder, decode = started(["a", "b"]), request("decode", told | DECODE)
+
+    decoder.on_new_request(decode)
+    _, [find] = step(decoder, [decode])
+
+    is_same = theirs == ["a", "b"]
+    assert (find.handed_over, logger.warning_once.called) == (is_same, not is_same)
+
+
+def test_a_decoder_that_was_given_another_connectors_greetings_waits():
+    decoder = connect()
+    decoder.set_xfer_handshake_metadata_pp_aware({(0, 0): object()})
+
+    _, [find] = step(decoder, [request("decode", DECODE | {scheduler.NAMESPACE_PARAM: "any"})])
+
+    assert find.handed_over

@@ -14,13 +14,14 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.logger import init_logger
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
+from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages
 from tensorkeel.engines.vllm import embeddings, layout, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
-from tensorkeel.engines.vllm.scheduler import Scheduler
+from tensorkeel.engines.vllm.scheduler import NAMESPACE_PARAM, Scheduler
 from tensorkeel.engines.vllm.worker import Worker
 
 # Only loggers under vLLM's name show in its log.
@@ -94,6 +95,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
+        # Under `MultiConnector` these may be another connector's greetings.
+        if namespaces := {str(it.namespace) for it in metadata.values() if isinstance(it, Greeting)}:
+            self._scheduler.namespace_digest = digest(sorted(namespaces))
         if Greeting(None) in metadata.values():
             # One rank's weights decide the blocks of all.
             self._retire()
@@ -105,6 +109,11 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def on_new_request(self, request: Any) -> None:
         self._aborted.pop(request.request_id, None)
         self._scheduler.queued(request)
+        if self._scheduler.is_from_another_namespace(request):
+            logger.warning_once(
+                "tensorkeel: a prefiller has another namespace than this engine, so its prompts are computed "
+                "again. Give both the same model and settings, and compare the namespaces that they log."
+            )
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
         tokens = self._scheduler.loadable_tokens(request, num_computed_tokens)
@@ -129,7 +138,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         if reports := connector_output.kv_connector_worker_meta:
             self._scheduler.hear(reports)
 
-    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, bool] | None]:
+    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, Any] | None]:
         """After a prefill for another engine, the answer tells that one whether to wait for the blocks."""
         coming = self._scheduler.finished(request)
         if request.request_id in self._loading:
@@ -140,7 +149,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             self._announcer.request_ended(request)
         asked = (request.kv_transfer_params or {}).get("do_remote_decode")
         if asked or self._kv_transfer_config.kv_role == "kv_producer":
-            return False, {"do_remote_prefill": coming, "do_remote_decode": False}
+            told = {"do_remote_prefill": coming, "do_remote_decode": False}
+            return False, {**told, NAMESPACE_PARAM: self._scheduler.namespace_digest}
         return False, None
 
     request_finished_all_groups = request_finished

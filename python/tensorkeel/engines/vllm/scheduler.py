@@ -20,6 +20,8 @@ MAX_WAITING_WITH_PINS = 16
 _MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
 # So do requests that wait for a prefiller, which may be dead.
 _MAX_HANDED_OVER = MAX_WAITING_WITH_PINS // 2
+# Among the `kv_transfer_params` that a prefiller answers with.
+NAMESPACE_PARAM = "tensorkeel_namespace"
 
 
 @dataclass
@@ -49,6 +51,8 @@ class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
     def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool, timeout: float) -> None:
+        self.namespace_digest: str | None = None
+        """Equal among engines that share blocks. It is known once the workers have started."""
         self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
         self._workers, self._saves, self._timeout = workers, saves, timeout
         self._tickets, self._save_numbers = count(), count()
@@ -127,7 +131,7 @@ class Scheduler:
                 self._save(stay, stay.request.num_computed_tokens + tokens)
         while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
             request = next(iter(self._queued.values()))
-            self._begin(request, _is_handed_over(request))
+            self._begin(request, self._is_handed_over(request))
         orders, self._orders = self._orders, Orders()
         return orders
 
@@ -162,6 +166,17 @@ class Scheduler:
         for request_id in list(self._stays):
             self._end(request_id)
 
+    def is_from_another_namespace(self, request: Any) -> bool:
+        """Whether its prefiller has said that it stores blocks where this engine does not look."""
+        theirs = (request.kv_transfer_params or {}).get(NAMESPACE_PARAM)
+        return self.namespace_digest is not None and theirs not in (None, self.namespace_digest)
+
+    def _is_handed_over(self, request: Any) -> bool:
+        is_told_to_wait = (request.kv_transfer_params or {}).get("do_remote_prefill")
+        return bool(is_told_to_wait) and not (
+            request.num_preemptions or self.is_from_another_namespace(request)
+        )
+
     def _may_share(self, request: Any) -> bool:
         # Keys know an adapter by its name and path, and vLLM may read other files from there at any time.
         return not (self._retired or request.skip_reading_prefix_cache or request.lora_request)
@@ -170,7 +185,7 @@ class Scheduler:
         """`None` while the request is to wait, and 0 once it has waited too long for its find to begin."""
         now = time.monotonic()
         is_late = now - self._turned_away.setdefault(request.request_id, now) > self._timeout
-        handed_over = _is_handed_over(request)
+        handed_over = self._is_handed_over(request)
         has_to_wait = handed_over and sum(it.handed_over for it in self._waiting.values()) >= _MAX_HANDED_OVER
         if len(self._waiting) < MAX_WAITING_WITH_PINS and (is_late or not has_to_wait):
             self._begin(request, handed_over and not has_to_wait, pinned_only)
@@ -263,7 +278,3 @@ class Scheduler:
         order = Save(stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried)
         self._saving[order.number] = _Saving(stay, pages)
         self._orders.saves.append(order)
-
-
-def _is_handed_over(request: Any) -> bool:
-    return bool((request.kv_transfer_params or {}).get("do_remote_prefill")) and not request.num_preemptions
