@@ -11,6 +11,20 @@ So did one whose host had crashed, and which an engine had opened elsewhere and 
 
 If such a hint is lost, the next evicted session serves instead. So a mistake now only keeps a record longer.
 
-**What stays.** Real eviction on any host still ends an older snapshot of that namespace, while its parent is in use. Pin a snapshot that must outlast that.
+## So did real eviction
 
-**Tests.** `a_snapshot_stays_when_a_crash_and_no_eviction_has_ended_a_later_session` fails without the fix. The two stories of endless forks show that evictions still count.
+That fix left the larger half. Any busy cluster evicts all the time, so there a snapshot of a running conversation went after ten or twenty minutes, with every block in memory. 765fa00e kept it.
+The mistake was to take a shortage of bytes as the reason. Freeing such a fork gains no byte, only entries of its shard.
+
+| rule | verdict |
+|---|---|
+| Never free a snapshot, as 765fa00e did | Abandoned forks of a living prompt fill their shard, and every append there is then `Full` for good |
+| Free those that are older than a day | Still a loss that nothing calls for, and no bound at a high rate |
+| Free any idle one while snapshots crowd the shard | Young records are looked at most often, so they would go first |
+| The same, but only those that eviction has overtaken | Chosen |
+
+The threshold is a sixteenth of a shard: 262,144 entries, or 1,000 forks of a prompt of 250 chunks, in each shard. A cluster that never evicts frees none, as before.
+Sessions without any block keep the earlier rule, since they have nothing to lose.
+
+**Tests.** `a_snapshot_stays_when_a_crash_and_no_eviction_has_ended_a_later_session` failed without the first fix, and `a_snapshot_stays_while_eviction_ends_later_sessions` fails without the second.
+The stories of endless traffic required that 250 snapshots go, which was the loss. They now open empty sessions in their place. The threshold is beyond a quick story, so `protocol::idle::tests` tests it.

@@ -15,12 +15,14 @@ use super::{MIN_SLACK, MISSED_FOR, slack};
 use crate::Time;
 use crate::chains::first_own;
 use crate::directory::Topology;
-use crate::state::{Session, ShardState, ShardTime, prefix};
+use crate::state::{MAX_ENTRIES, Session, ShardState, ShardTime, prefix};
 
 /// The age of a record's first look without a hint, unless `forget_lost_after` is shorter.
 const FIRST_LOOK: Duration = Duration::from_secs(600);
 /// A namespace that has lost no session to eviction for this long is forgotten.
 const HORIZON_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
+/// So many of a shard's entries may be those of snapshots, which are forks that have appended nothing, before any is evicted.
+pub(super) const SNAPSHOT_ENTRIES: usize = MAX_ENTRIES / 16;
 
 /// One shard's.
 #[derive(Debug, Clone)]
@@ -37,6 +39,8 @@ pub struct Collector {
     outages: BTreeMap<NodeId, (u32, Stamp)>,
     /// The latest use of any named session that eviction has ended in each namespace, and when that was noted.
     horizons: BTreeMap<Namespace, (ShardTime, Time)>,
+    /// How many entries its unpinned snapshots had at the last pass.
+    snapshot_entries: usize,
     last_pass: Option<(Time, ShardTime, Stamp)>,
     /// The processes that the shard knew of then.
     lives: BTreeSet<NodeId>,
@@ -56,6 +60,7 @@ pub struct Pass {
     evicted: BTreeSet<Slot>,
     deaths: BTreeMap<NodeId, Time>,
     least_slack: Option<Duration>,
+    snapshot_entries: usize,
 }
 
 /// What is remembered of a record from one look to the next.
@@ -94,6 +99,7 @@ impl Collector {
             deaths,
             outages,
             horizons,
+            snapshot_entries: 0,
             last_pass,
             lives,
             reach,
@@ -150,7 +156,7 @@ impl Collector {
             restarted.extend(self.lives.difference(&known).filter(|node| hosts.contains(&node.key)));
         }
         let (evicted, deaths) = (std::mem::take(&mut self.evicted), BTreeMap::new());
-        Pass { now, time, before, restarted, evicted, deaths, least_slack: None }
+        Pass { now, time, before, restarted, evicted, deaths, least_slack: None, snapshot_entries: 0 }
     }
 
     /// Shows the pass one record.
@@ -162,6 +168,9 @@ impl Collector {
             && self.watches.get(id).is_none_or(|it| it.of != Some((record.incarnation, record.used)))
         {
             self.schedule(id, now + left);
+        }
+        if id.as_chain().is_none() && record.retention != Retention::Pinned && is_snapshot(record) {
+            pass.snapshot_entries += 1 + record.chunks.len();
         }
         let first_look = self.forget_lost_after.clamp(MIN_SLACK, FIRST_LOOK);
         let doublings = |idle: Duration| (idle.as_micros() / first_look.as_micros()).checked_ilog2();
@@ -196,7 +205,7 @@ impl Collector {
 
     /// Ends it. Returns by how much the time in the shard's log may lag, which is what a takeover adds to a lifetime.
     pub fn end_pass(&mut self, pass: Pass) -> Duration {
-        self.deaths = pass.deaths;
+        (self.deaths, self.snapshot_entries) = (pass.deaths, pass.snapshot_entries);
         pass.least_slack.unwrap_or(Duration::MAX)
     }
 
@@ -265,8 +274,9 @@ impl Collector {
 
     /// The chunks that keep a record listed wherever they are, or `None` if it stays without any.
     ///
-    /// A session that has nothing of its own loses nothing to eviction. So it counts as evicted once eviction has ended
-    /// a session that was used later. Until then a fork is kept by what it inherited, whoever uses that. So is a pinned one.
+    /// An empty session loses nothing to eviction. So it counts as evicted once eviction has ended one that was used later.
+    /// A snapshot is kept by what it inherited, whoever uses that, and so is a pinned fork. Freeing a snapshot would gain
+    /// only room in the shard, so it is treated like an empty session only while snapshots crowd that.
     fn own(&self, id: &SessionId, record: &Session, idle: Duration, is_orphan: bool) -> Option<Range<usize>> {
         let all = record.chunks.len();
         let first = match id.as_chain() {
@@ -274,6 +284,7 @@ impl Collector {
             None => prefix(record.chunks.iter().copied(), record.inherited).count(),
         };
         let is_overtaken = idle >= self.forget_lost_after
+            && (id.as_chain().is_some() || !is_snapshot(record) || self.snapshot_entries > SNAPSHOT_ENTRIES)
             && self.horizons.get(&id.namespace).is_some_and(|(used, _)| *used > record.used);
         match () {
             () if record.retention == Retention::Pinned && !is_orphan => None,
@@ -313,6 +324,10 @@ impl Collector {
             self.watches.iter_mut().filter_map(|(id, it)| it.doubted_since.take().map(|_| id.clone()));
         Vec::from_iter(doubted).iter().for_each(|id| self.suspect(now, id));
     }
+}
+
+fn is_snapshot(record: &Session) -> bool {
+    record.len > 0 && record.inherited == record.len
 }
 
 fn has_stripe(record: &Session) -> bool {

@@ -116,10 +116,11 @@ fn a_silent_host_keeps_the_records_that_are_older_than_its_silence_and_no_others
 }
 
 #[test]
-fn a_fork_without_blocks_of_its_own_stays_until_eviction_has_ended_a_later_session() {
+fn a_snapshot_stays_until_snapshots_crowd_its_shard_and_eviction_has_ended_a_later_session() {
     let mut world = World::new();
-    let (parent, fork) = (world.create(None), world.name());
+    let (parent, fork, empty) = (world.create(None), world.name(), world.name());
     world.commit(&fork, SessionOp::Create(world.record(&parent).unwrap().chunks));
+    world.commit(&empty, SessionOp::Open);
     let use_parent = |world: &mut World| {
         for _ in 0..2 * HOUR {
             world.touch(&parent);
@@ -127,14 +128,22 @@ fn a_fork_without_blocks_of_its_own_stays_until_eviction_has_ended_a_later_sessi
         }
     };
     use_parent(&mut world);
-    assert!(world.listed().contains(&fork));
+    assert!(world.listed().contains(&empty));
 
     let later = [(); 8].map(|()| world.create(None));
     later.iter().for_each(|id| world.evict_own(id));
     use_parent(&mut world);
     use_parent(&mut world);
+    assert_eq!(world.listed(), BTreeSet::from([parent.clone(), fork.clone()]));
 
-    assert_eq!(world.listed(), BTreeSet::from([parent]));
+    // It has a chunk that nobody else uses, and so stays.
+    let (crowd, chunk) = (world.name(), ChunkRef::bare(ChunkId(Digest::from(0)), 1, 1));
+    assert_eq!(shard_of(&crowd), shard_of(&fork));
+    world.memory.insert(chunk.id);
+    world.commit(&crowd, SessionOp::Create(vec![chunk; collector::SNAPSHOT_ENTRIES]));
+    use_parent(&mut world);
+
+    assert_eq!(world.listed(), BTreeSet::from([parent, crowd]));
 }
 
 #[test]

@@ -199,7 +199,7 @@ fn twin_forks_keep_what_they_share_after_the_drives_have_evicted_their_own_block
     story(async || twins_under_a_quota(Shape { disk_bytes: 16 << 20, ..Shape::with_drives(1) }, 3).await);
 }
 
-/// Forks of one prompt, with and without blocks of their own, and chains after another. Nobody frees any.
+/// Empty sessions, forks of one prompt, and chains after another. Nobody frees any.
 async fn endless_traffic(shape: Shape, dead: Option<usize>) -> Result<()> {
     let sim = Sim::start(shape.arg("--forget-lost-after=20s")).await;
     sim.cache(0).open("prompt").await?.append(blocks(0..4)).await?;
@@ -210,7 +210,7 @@ async fn endless_traffic(shape: Shape, dead: Option<usize>) -> Result<()> {
     let (mut sizes, prompt) = (Vec::new(), Vec::from_iter((4..8).map(key)));
     for number in 1..=250 {
         let cache = sim.cache(number as usize % 2);
-        cache.fork("prompt", &format!("bare-{number}"), None).await?;
+        cache.open(&format!("empty-{number}")).await?;
         let fork = cache.fork("prompt", &format!("agent-{number}"), None).await?;
         fork.append(vec![block(10 * number, 64 << 10)]).await?;
         ensure!(cache.resolve(&prompt).await?.len() == 4, "the prompt was evicted");
@@ -347,6 +347,31 @@ fn a_snapshot_stays_when_a_crash_and_no_eviction_has_ended_a_later_session() {
         assert_eq!(cache.read("snapshot").await?.len(), 4);
         Ok(())
     });
+}
+
+async fn snapshot_beside_evictions(shape: Shape) -> Result<()> {
+    let sim = Sim::start(shape.arg("--forget-lost-after=20s")).await;
+    let (cache, agent) = (sim.cache(0), sim.cache(0).open("agent").await?);
+    agent.append(blocks(0..4)).await?;
+    cache.fork("agent", "snapshot", None).await?;
+    cache.set_quota(Some(512 << 10)).await?;
+
+    // Some are in the snapshot's shard.
+    for number in 100..300 {
+        cache.open(&format!("passing-{number}")).await?.append(vec![block(number, 64 << 10)]).await?;
+        ensure!(agent.resolve().await?.len() == 4, "the parent was evicted");
+        sim.rest(2).await;
+    }
+
+    assert!(!is_listed(&sim, 0, "passing-100").await?);
+    assert_eq!(cache.read("snapshot").await?.len(), 4);
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_stays_while_eviction_ends_later_sessions() {
+    story(async || snapshot_beside_evictions(Shape::in_memory(1)).await);
+    story(async || snapshot_beside_evictions(Shape { disk_bytes: 16 << 20, ..Shape::with_drives(1) }).await);
 }
 
 #[test]
