@@ -22,7 +22,7 @@ A position serves better than the incarnation. Any reply gives one, also if ther
 If the name has been reused unseen, its blocks then go with the earlier session. That costs a miss. The earlier design kept such a chain, which was the leak.
 
 A new chain of such a put is unbound until a session of that name is seen. If there is none, the session was freed before the link, or lost, or never opened, and only
-in the first case must the blocks go. A tombstone for each free would tell, at a cost to every free. Freeing at once would make each conversation that outlasted the loss of
+in the first case must the blocks go. The shard [tells that](#remembering-frees) only for a while. Freeing at once would make each conversation that outlasted the loss of
 its shard compute its whole prompt a second time. So the chain waits a minute for its session, and is served only as `stale` meanwhile.
 
 ## Hits
@@ -54,12 +54,26 @@ So hits can be marked for a moment after the shard is back, until that write has
 
 A turn that has not fallen back takes no stale blocks by key. It would append them to its own session, where they would be confirmed from then on.
 
+## Remembering frees
+
+A fallen-back put on a host without a copy of the session was bound to the first session that was seen. If the name had been freed *and* opened again before that, the blocks stayed until the next free:
+16 of 24 on real processes. The second open could even be [the turn's own](bug-late-open-keeps-freed-blocks.md). "Put, free, open" and "put, first open" left the same two records, and the second must keep its blocks.
+
+| option | verdict |
+|---|---|
+| Never adopt | Each conversation that began or moved during an outage computes those turns again |
+| Provisional opens | They mend the late open, and not a name that is really used again |
+| The shard remembers the names that it has freed lately, and no session of one adopts | Chosen. It mends both, and a chain whose session was lost with its shard and then freed |
+| The same, and the put carries the last position that its host has heard of in that shard | It would spare some puts that came after the free. But among a thousand shards a host hears from each only rarely, and it takes a stored field and work for each reply |
+
+Only the third was built. A free costs no message more, and 8 bytes on each of three replicas for ten to twenty minutes. A shard keeps at most 128 KiB of them.
+The price is a miss: if a name is used again within that time and a turn of it then falls back on a host without a copy, that turn's blocks go when the shard is back.
+
 ## What is left
 
-- A fallen-back put on a host without a copy of the session is bound to the first session that is seen. If the name is freed on another host *and* opened again before that, the blocks stay until the next free.
-  The window is about 50 ms after the shard's return, or one round if the put's host has died. `known_issues/reused-name-inherits-put-blocks.py` shows it on real processes: 16 of 24 blocks stayed, and none in the control.
-  No rule on the present records closes it. "Put, free, open" and "put, first open" leave the same two records, and the second must keep its blocks. A fix needs the session's shard to remember frees for as long as a chain may be unbound.
-  By reading, the same holds for a bound chain whose free had no link, if the session's shard is lost before the next sweep.
+- A free that has been forgotten stops no adoption. So the blocks stay if their own shard is out of reach for that long, and their host has died. Remembering for ever is a leak of its own.
+  Freeing every chain that has been unbound for ten minutes would mend most of it, and would make all conversations compute again at once after a long outage. It was not built.
+  By reading, a free is also forgotten if the session's shard is lost before the next sweep.
 - Chains that 765fa00e has stored have no name to ask about. They keep their links, and a hit asks their own shard.
 
 The checker used to forbid `stale` on any search by keys. It now allows that where some of the blocks were put by a turn.

@@ -1,6 +1,6 @@
 # A turn's late open keeps the blocks of a freed session
 
-**Open.** `known_issues/late-open-keeps-freed-blocks.py` showed it in three runs of three, and its control in none.
+A script on real processes showed it in three runs of three, and its control in none.
 
 ## How it was found
 
@@ -31,13 +31,16 @@ In the trial, the answer "that shard is down" ended the engine's opens in that s
 A story in the simulator still failed on its first seed. The open's first try lay in the socket of the cut link, and TCP delivered it after the free, ahead of its cancellation.
 That is the commonest case, the first turn of a short partition, so the trial was not kept.
 
-## What would fix it
+## The fix
 
-The sender cannot take an open back, so the shard must refuse it, or the chain must tell that session from a wanted one. Today this open looks just like the late open of a conversation's first turn, whose blocks must be adopted.
+The sender cannot take an open back, so the shard must refuse it, or the chain must tell that session from a wanted one. This open looks just like the late open of a conversation's first turn, whose blocks must be adopted.
 
 | option | cost |
 |---|---|
 | A free leaves a tombstone, and a turn's open that was sent before it creates nothing | State for every free, and a position in the shard's log that the sender must know |
 | A turn's open is provisional until its handle is used, and a provisional session adopts no chain | A stored field, and a commit when a later turn resolves by keys before it appends |
 
-Neither has been built. The second costs nothing while shards answer, and so comes first.
+Neither was built. The shard [remembers the free](attachments.md#remembering-frees) and lets the open land, as the documents allow, but that session adopts nothing. So the sender needs no position.
+The empty session stays until eviction overtakes it.
+
+`a_turn_s_open_that_lands_after_the_free_does_not_keep_its_blocks` fails without the fix. It also covers a first turn, whose free finds no session.

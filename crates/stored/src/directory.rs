@@ -86,6 +86,15 @@ pub struct Shard {
     /// For how many microseconds it had had an owner at its last entry.
     #[prost(uint64, tag = "13")]
     pub time: u64,
+    /// The hashes of the names that were freed last.
+    #[prost(fixed64, repeated, tag = "14")]
+    pub recent_frees: Vec<u64>,
+    /// Those of the batch before.
+    #[prost(fixed64, repeated, tag = "15")]
+    pub earlier_frees: Vec<u64>,
+    /// Its time when the recent batch was begun.
+    #[prost(uint64, tag = "16")]
+    pub recent_frees_since: u64,
 }
 
 /// One process.

@@ -5,6 +5,7 @@
 //!
 //! A put that cannot reach the session's shard leaves the chain unbound, or bound as it was. An unbound chain is bound to the
 //! first session of that name that is seen. So is one whose session was lost with its shard, since the next turn may want it.
+//! But it goes if that name has been [freed lately](super::frees), since nothing tells whether the put came before that.
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, SessionId, Stamp};
@@ -59,7 +60,7 @@ impl AttachedTo {
 
     /// Where it is bound, unless the session's shard, which has come to `now`, has been lost since.
     pub fn binding(&self, now: Stamp) -> Option<Stamp> {
-        self.bound_at.filter(|at| at.generation >= now.generation)
+        binding(self.bound_at, now)
     }
 
     /// Whether `ending` removes the chain. It is a conflict if only a renewal has kept it from that.
@@ -74,10 +75,10 @@ impl AttachedTo {
 
     /// What to ask the session's shard.
     pub fn question(&self) -> SessionOp {
-        SessionOp::Stands(self.bound_at.unwrap_or(Self::EVER))
+        SessionOp::Keeps(self.bound_at)
     }
 
-    /// What to tell the chain's shard after that answer. An unbound chain goes only if its session `must_exist`.
+    /// What to tell the chain's shard after that answer. An unbound chain waits for its session, unless that `must_exist`.
     pub fn consequence(&self, verdict: Verdict, as_of: Stamp, must_exist: bool) -> Option<SessionOp> {
         let free = |bound_until, unbound_until| {
             SessionOp::FreeAttached(self.session, Ending { bound_until, unbound_until })
@@ -85,10 +86,17 @@ impl AttachedTo {
         match (self.binding(as_of), verdict) {
             (Some(_), Verdict::Applied) => None,
             (Some(at), _) => Some(free(at, None)),
+            // A later put may have bound it meanwhile, to the session that stands now.
+            (None, Verdict::Conflict) => Some(free(Stamp { index: 0, ..as_of }, Some(self.renewed))),
             (None, Verdict::Missing) => must_exist.then(|| free(as_of, Some(self.renewed))),
             (None, _) => Some(SessionOp::Bind(self.session, as_of)),
         }
     }
+}
+
+/// See [`AttachedTo::binding`].
+pub(super) fn binding(bound_at: Option<Stamp>, now: Stamp) -> Option<Stamp> {
+    bound_at.filter(|at| at.generation >= now.generation)
 }
 
 /// Up to which position all incarnations of a name have ended, by an answer that shows the one `standing`, or none.

@@ -57,7 +57,11 @@ pub struct Branching {
 impl Command {
     /// Whether it can be repeated or abandoned at any time without harm.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_)) | Self::Used(_))
+        matches!(
+            self,
+            Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps(_))
+                | Self::Used(_)
+        )
     }
 
     /// What to send in its place once its caller has given up.
@@ -124,6 +128,9 @@ pub enum SessionOp {
     Bind(KeyId, Stamp),
     /// Changes nothing, and lists nothing. It is applied if the session that stood at this position still does.
     Stands(Stamp),
+    /// The same for a chain that is bound to this position, if to any. It is a conflict if the chain is unbound and the
+    /// name has been freed lately.
+    Keeps(Option<Stamp>),
     /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
 }
@@ -176,7 +183,8 @@ impl SessionOp {
             | Self::Replace(_)
             | Self::AbortMove(_)
             | Self::FreeAttached(..)
-            | Self::Stands(_) => false,
+            | Self::Stands(_)
+            | Self::Keeps(_) => false,
             _ => true,
         }
     }
@@ -216,7 +224,7 @@ pub enum Verdict {
     Missing,
     /// The epoch, incarnation or move that it names is over.
     Superseded,
-    /// Other blocks stand at that position, another move is under way, or a put has renewed the attachment.
+    /// Other blocks stand at that position, another move is under way, a put has renewed the attachment, or a free may have ended it.
     Conflict,
     /// A move holds off appends for a moment.
     Frozen,

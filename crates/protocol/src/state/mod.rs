@@ -5,6 +5,7 @@
 
 mod attachment;
 mod command;
+mod frees;
 mod links;
 mod pieces;
 mod receipts;
@@ -24,6 +25,7 @@ pub use attachment::{AttachedTo, Ending, PutFor, ended_until};
 pub use command::{
     Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, SessionOp, Verdict,
 };
+use frees::Frees;
 pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
@@ -49,6 +51,7 @@ pub struct ShardState {
     sessions: Sessions,
     links: Links,
     receipts: Receipts,
+    frees: Frees,
 }
 
 impl ShardState {
@@ -61,6 +64,7 @@ impl ShardState {
             sessions: Sessions::default(),
             links: Links::default(),
             receipts: Receipts::default(),
+            frees: Frees::default(),
         }
     }
 
@@ -127,6 +131,7 @@ impl ShardState {
     pub fn apply(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Reply {
         self.stamp.index += 1;
         self.time = self.time.max(entry.at);
+        self.frees.expire(self.time);
         let verdict = if entry.command.is_read() {
             self.receipts.note_reader(entry);
             self.execute(entry, notify)
@@ -177,8 +182,20 @@ impl ShardState {
             {
                 Verdict::Conflict
             }
+            Command::Session(id, SessionOp::Keeps(bound_at))
+                if attachment::binding(*bound_at, self.stamp).is_none() && self.frees.contains(id) =>
+            {
+                Verdict::Conflict
+            }
             Command::Session(id, op) => {
-                self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify)
+                let verdict =
+                    self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify);
+                // A session that has no record yet may have chains too, and its open may be on the way.
+                let is_freed = op.frees() && matches!(verdict, Verdict::Applied | Verdict::Missing);
+                if is_freed && id.as_chain().is_none() {
+                    self.frees.insert(self.time, id);
+                }
+                verdict
             }
             Command::Link(namespace, LinkOp::Claim(key, link)) => match self.chain_of(namespace, *key) {
                 Some(_) if !self.links.get(namespace, *key).is_some_and(|old| link.supersedes(old)) => {
@@ -237,6 +254,7 @@ impl ShardState {
             sessions,
             links: self.links.part_for(config),
             receipts: self.receipts.clone(),
+            frees: self.frees.clone(),
         }
     }
 }

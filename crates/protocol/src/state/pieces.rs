@@ -42,6 +42,7 @@ impl ShardState {
             fence: self.fence,
             time: self.time,
             receipts: self.receipts.clone(),
+            frees: self.frees.clone(),
             ..Self::empty(0)
         };
         (bare, Pieces { state: self, next_session: Bound::Unbounded, next_chunk: 0, last_link: None })

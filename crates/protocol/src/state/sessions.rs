@@ -14,7 +14,7 @@ use super::{
 use crate::Safeguard;
 use crate::lists::make_room;
 
-/// A shard's sessions. A name that is absent is dead, so a free leaves nothing behind.
+/// A shard's sessions. A name that is absent is dead, so a free leaves no record behind.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Sessions {
     by_id: SharedMap<SessionId, Arc<Session>>,
@@ -162,6 +162,7 @@ impl Edit<'_> {
                 }
             }
             SessionOp::Stands(at) if session.incarnation <= *at => {}
+            SessionOp::Keeps(at) if at.is_none_or(|at| session.incarnation <= at) => {}
             SessionOp::Replace(replacement) => return self.replace(replacement),
             SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
@@ -184,6 +185,7 @@ impl Edit<'_> {
             SessionOp::Free(_)
             | SessionOp::Expire(_)
             | SessionOp::Stands(_)
+            | SessionOp::Keeps(_)
             | SessionOp::Retain(..)
             | SessionOp::Settle(_)
             | SessionOp::Freeze(_)

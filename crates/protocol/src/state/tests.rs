@@ -64,6 +64,39 @@ fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_tha
 }
 
 #[test]
+fn a_free_is_remembered_through_a_handover_and_ends_only_unbound_chains() {
+    let (mut shard, first) = Shard::with_session(&[]);
+    let lost = Some(Stamp { generation: 0, index: 9 });
+    assert_eq!(shard.ask(B, 0, SessionOp::Keeps(None)).verdict, Verdict::Applied);
+
+    shard.ask(A, 2, SessionOp::Free(Some(first)));
+    shard.state = shard.state.into_pieces().0;
+    let second = shard.ask(A, 3, SessionOp::Open).as_of;
+
+    let verdicts =
+        [None, lost, Some(first), Some(second)].map(|at| shard.ask(B, 0, SessionOp::Keeps(at)).verdict);
+    assert_eq!(verdicts, [Verdict::Conflict, Verdict::Conflict, Verdict::Superseded, Verdict::Applied]);
+}
+
+#[test]
+fn a_free_is_remembered_for_its_time_and_count_and_at_most_for_twice_those() {
+    use frees::{REMEMBERED_FOR, REMEMBERED_NAMES};
+    let name = |number: usize| SessionId { name: Name::new(&number.to_string()).unwrap(), ..session() };
+    for (pause, kept) in [(REMEMBERED_FOR / 10, 10), (Default::default(), REMEMBERED_NAMES)] {
+        let (mut frees, mut now) = (Frees::default(), ShardTime(7));
+        for number in 0..5 * kept {
+            now = now + pause;
+            frees.expire(now);
+            frees.insert(now, &name(number));
+            assert!(frees.contains(&name(number.saturating_sub(kept))));
+            assert!(number < 2 * kept || !frees.contains(&name(number - 2 * kept)));
+        }
+        frees.expire(now + 2 * REMEMBERED_FOR);
+        assert!(!frees.contains(&name(5 * kept - 1)));
+    }
+}
+
+#[test]
 fn a_late_write_of_a_former_life_does_nothing() {
     let (mut shard, _) = Shard::with_session(&[]);
     shard.ask(RESTARTED_A, 1, SessionOp::Open);

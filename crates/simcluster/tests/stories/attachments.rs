@@ -234,6 +234,71 @@ fn blocks_without_a_link_that_are_bound_are_not_served_after_the_free_and_go_by_
     story(async || free_without_a_link(false).await);
 }
 
+/// The chain's shard is down meanwhile, for `outage_s` seconds.
+async fn free_and_reuse_before_they_are_bound(is_asked: bool, outage_s: u64) -> Result<()> {
+    let (sim, name, numbers) = begin().await?;
+    sim.cache(OF_SESSION).open(&name).await?;
+    put_without_a_link(&sim, &name, &numbers).await?;
+    sim.pause(OF_CHAIN);
+    sim.heal();
+
+    sim.eventually(async || Ok(sim.cache(OF_SESSION).free(&name).await?)).await?;
+    sim.cache(OF_SESSION).open(&name).await?;
+    sim.rest(outage_s).await;
+    sim.resume(OF_CHAIN);
+
+    if is_asked {
+        let view = sim.cache(0).resolve(&keys(&numbers)).await?;
+        assert!(view.is_empty() || view.stale());
+    }
+    sim.rest(15).await;
+    assert_eq!(sim.client(0).status().await?.used_bytes, 0);
+    put_for(&sim.cache(0), &name, &numbers).await?;
+    sim.rest(15).await;
+    assert_eq!(found(&sim, 0, &numbers).await?, (2, false));
+    Ok(())
+}
+
+#[test]
+fn the_next_session_of_a_name_does_not_adopt_the_unbound_blocks_of_one_that_was_freed() {
+    story(async || free_and_reuse_before_they_are_bound(true, 300).await);
+    story(async || free_and_reuse_before_they_are_bound(false, 5).await);
+}
+
+/// Expected to fail: the README lists it as a known issue.
+#[test]
+#[should_panic(expected = "replay")]
+fn unbound_blocks_are_not_adopted_after_the_free_has_been_forgotten() {
+    story(async || free_and_reuse_before_they_are_bound(false, 1250).await);
+}
+
+async fn open_after_the_free(is_first_turn: bool) -> Result<()> {
+    let (sim, name, numbers) = begin().await?;
+    if !is_first_turn {
+        sim.cache(0).open(&name).await?;
+    }
+    sim.etcd().pause();
+    sim.isolate(OF_SESSION);
+    let turn = sim.cache(4).turn(&name).await?;
+    assert_eq!(turn.append(0, blocks(numbers.clone())).await?.len(), 2);
+    sim.heal();
+    sim.isolate(4);
+
+    sim.cache(OF_SESSION).free(&name).await?;
+    sim.heal();
+    sim.rest(10).await;
+
+    assert_eq!(sim.cache(0).home(&name).await?.as_str(), sim.name(4), "the open has not landed");
+    assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
+    Ok(())
+}
+
+#[test]
+fn a_turn_s_open_that_lands_after_the_free_does_not_keep_its_blocks() {
+    story(async || open_after_the_free(false).await);
+    story(async || open_after_the_free(true).await);
+}
+
 async fn put_without_a_record(comes_back: bool) -> Result<()> {
     let (sim, name, numbers) = begin().await?;
     sim.etcd().pause();

@@ -15,6 +15,7 @@ use tensorkeel_core::{
 use tensorkeel_stored::Unreadable;
 use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 
+use super::frees::Frees;
 use super::receipts::{Account, Receipts};
 use super::{AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, ShardTime, Verdict};
 use crate::directory::Checkpoint;
@@ -27,10 +28,14 @@ type Result<T> = std::result::Result<T, Unreadable>;
 impl Checkpoint {
     /// Appends its parts to the body of a saved directory.
     pub fn store(&self, body: &mut Vec<u8>) {
-        let Self { config, member, state: ShardState { stamp, fence, time, sessions, links, receipts } } =
-            self;
+        let Self {
+            config,
+            member,
+            state: ShardState { stamp, fence, time, sessions, links, receipts, frees },
+        } = self;
         let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
         let Receipts { accounts, readers } = receipts;
+        let Frees { recent, earlier, since } = frees;
         let mut writer = PartWriter::default();
         writer.part.shard = Some(stored::Shard {
             first_slot: shard.0.0,
@@ -44,6 +49,9 @@ impl Checkpoint {
             stamp: (*stamp).into(),
             fence: (*fence).into(),
             time: time.0,
+            recent_frees: recent.iter().map(|(name, ())| name.0).collect(),
+            earlier_frees: earlier.iter().map(|(name, ())| name.0).collect(),
+            recent_frees_since: since.0,
             accounts: accounts.iter().map(store_account).collect(),
             readers: readers.iter().map(|(&key, &incarnation)| NodeId { key, incarnation }.into()).collect(),
         });
@@ -112,6 +120,11 @@ fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
         time: ShardTime(shard.time),
         sessions: Default::default(),
         links: Default::default(),
+        frees: Frees {
+            recent: shard.recent_frees.into_iter().map(|name| (KeyId(name), ())).collect(),
+            earlier: shard.earlier_frees.into_iter().map(|name| (KeyId(name), ())).collect(),
+            since: ShardTime(shard.recent_frees_since),
+        },
         receipts: Receipts {
             accounts: shard.accounts.into_iter().map(load_account).collect::<Result<_>>()?,
             readers: shard.readers.into_iter().map(NodeId::from).map(|it| (it.key, it.incarnation)).collect(),

@@ -100,6 +100,7 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
         let to = AttachedTo { session: KeyId(1), name, bound_at: Some(stamp(2)), renewed: stamp(3) };
         session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
         large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
+        large.state.frees.insert(ShardTime(5), &SessionId::chain(&namespace, KeyId(number.into())));
         large.state.links.insert(&namespace, KeyId(number.into()), Link { chain: KeyId(1), epoch: stamp(1) });
     }
     let saved = [sample(), large, sample()];
