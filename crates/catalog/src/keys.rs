@@ -6,6 +6,7 @@
 //! | `refusal/all` | why a node has found that the store went backwards | no |
 //! | `map/m/<node key>` | a member | yes |
 //! | `map/s/<first slot>` | a shard's configuration | yes |
+//! | `map/g/<stripe>` | a group of drives | yes |
 //! | `map/r/all` | the operators' rules | yes |
 //! | `map/w/all` | the writer that last wrote under `map` | yes |
 //! | `history/latest` | the writer that last wrote anything | no |
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::{ModelName, PlacementGroupId, UploadId, VersionName};
-use tensorkeel_core::{NodeKey, ShardId};
+use tensorkeel_core::{NodeKey, ShardId, Stripe};
 use tensorkeel_stored::Unreadable;
 
 use crate::etcd::kv::KeyValue;
@@ -44,6 +45,7 @@ pub(crate) struct Keys {
 pub(crate) enum MapKey {
     Member(NodeKey),
     Shard,
+    DriveGroup(Stripe),
     Rules,
     Writer,
 }
@@ -103,6 +105,10 @@ impl Keys {
 
     pub(crate) fn shard(&self, shard: ShardId) -> Bytes {
         self.key(format_args!("map/s/{shard}"))
+    }
+
+    pub(crate) fn drive_group(&self, stripe: Stripe) -> Bytes {
+        self.key(format_args!("map/g/{:08x}", stripe.0))
     }
 
     pub(crate) fn rules(&self) -> Bytes {
@@ -188,6 +194,9 @@ impl Keys {
         match key.strip_prefix("map/")?.split_once('/')? {
             ("m", node) => u64::from_str_radix(node, 16).ok().map(NodeKey).map(MapKey::Member),
             ("s", _) => Some(MapKey::Shard),
+            ("g", stripe) => {
+                Some(MapKey::DriveGroup(Stripe(u32::from_str_radix(stripe, 16).ok()?.try_into().ok()?)))
+            }
             ("r", _) => Some(MapKey::Rules),
             ("w", _) => Some(MapKey::Writer),
             _ => None,

@@ -1,4 +1,4 @@
-//! The metadata store: which nodes are members, who keeps each shard, and which weights are saved where.
+//! The metadata store: which nodes are members, who keeps each shard and stripe, and which weights are saved where.
 //!
 //! This crate knows etcd's keys, transactions and watches, and not when anything should change.
 //! Every call ends within a few seconds, fails over between endpoints, and is safe to repeat. One that
@@ -7,6 +7,7 @@
 
 mod archive;
 mod backup;
+mod drive_groups;
 mod error;
 mod etcd;
 #[cfg(feature = "fuzzing")]

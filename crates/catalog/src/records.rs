@@ -13,8 +13,8 @@ use tensorkeel_core::weights::{
     Model, Moment, PlacementGroup, PlacementGroupId, Retirement, Upload, UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{
-    ConfigId, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols, ShardConfig,
-    ShardId, Slot, Token,
+    ConfigId, DriveGroup, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols,
+    ShardConfig, ShardId, Slot, Token,
 };
 use tensorkeel_stored::{Unreadable, catalog as stored};
 
@@ -109,6 +109,26 @@ impl Record for ShardConfig {
             owner: load_node(head.owner),
             backups: head.backups.into_iter().map(load_node).collect(),
         })
+    }
+}
+
+/// Its epoch is its record's revision.
+impl Record for DriveGroup {
+    type Head = ();
+    type Tail = stored::DriveGroup;
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { epoch: _, data, holders, previous } = self;
+        let [holders, previous] = [holders, previous].map(|nodes| nodes.iter().map(|it| it.0).collect());
+        ((), stored::DriveGroup { data: (*data).into(), holders, previous })
+    }
+
+    fn load((): Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
+        let data = u8::try_from(tail.data).ok().filter(|it| (1..=tail.holders.len()).contains(&(*it).into()));
+        let data = data.ok_or_else(|| Unreadable::malformed("a group has too few holders for its layout"))?;
+        let [holders, previous] =
+            [tail.holders, tail.previous].map(|it| it.into_iter().map(NodeKey).collect());
+        Ok(Self { epoch: 0, data, holders, previous })
     }
 }
 

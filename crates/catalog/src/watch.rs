@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::Stream;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::{Member, NodeKey, ShardConfig, ShardId};
+use tensorkeel_core::{DriveGroup, Member, NodeKey, ShardConfig, ShardId, Stripe};
 
+use crate::drive_groups::{deleted_by, group_in};
 use crate::etcd::kv::{KeyValue, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::history::{NOTE_TIMEOUT, Signature};
@@ -32,6 +33,8 @@ pub struct Update {
     pub forgotten: Vec<NodeKey>,
     /// New configurations, in shard order.
     pub shards: Vec<ShardConfig>,
+    /// Groups that are new, changed or deleted.
+    pub drive_groups: BTreeMap<Stripe, DriveGroup>,
     /// The operators' rules, if they have been written.
     pub rules: Option<Rules>,
 }
@@ -55,6 +58,7 @@ impl Catalog {
             has_listed: false,
             seen: None,
             members: BTreeSet::new(),
+            stripes: BTreeSet::new(),
             changes: None,
         };
         Box::pin(futures::stream::unfold(follower, |mut follower| async {
@@ -72,6 +76,8 @@ struct Follower {
     seen: Option<i64>,
     /// Kept to tell who is missing from a later listing.
     members: BTreeSet<NodeKey>,
+    /// The same for groups.
+    stripes: BTreeSet<Stripe>,
     changes: Option<Changes>,
 }
 
@@ -149,7 +155,8 @@ impl Follower {
     async fn list(&mut self) -> Result<Update> {
         let reply = self.catalog.transact(vec![Op::get_prefix(self.catalog.keys.map())]).await?;
         let members = self.members.iter().map(|&key| (key, None)).collect();
-        let mut batch = Batch { members, ..Batch::default() };
+        let drive_groups = self.stripes.iter().map(|&stripe| (stripe, deleted_by(reply.revision))).collect();
+        let mut batch = Batch { members, drive_groups, ..Batch::default() };
         for record in &reply.records {
             batch.add(&self.catalog, record, false);
         }
@@ -180,6 +187,13 @@ impl Follower {
         }
         let mut update =
             Update { shards: batch.shards.into_values().collect(), rules: batch.rules, ..Update::default() };
+        for (stripe, group) in &batch.drive_groups {
+            match group.holders.is_empty() {
+                true => self.stripes.remove(stripe),
+                false => self.stripes.insert(*stripe),
+            };
+        }
+        update.drive_groups = batch.drive_groups;
         for (key, member) in batch.members {
             if let Some(member) = member {
                 self.members.insert(key);
@@ -197,6 +211,7 @@ impl Follower {
 struct Batch {
     members: BTreeMap<NodeKey, Option<Member>>,
     shards: BTreeMap<ShardId, ShardConfig>,
+    drive_groups: BTreeMap<Stripe, DriveGroup>,
     rules: Option<Rules>,
     signature: Option<Signature>,
 }
@@ -214,6 +229,10 @@ impl Batch {
             Some(MapKey::Shard) if !deleted => decode(record).map(|config: ShardConfig| {
                 self.shards.insert(config.shard, config);
             }),
+            Some(MapKey::DriveGroup(stripe)) => {
+                let group = if deleted { Ok(deleted_by(record.mod_revision)) } else { group_in(record) };
+                group.map(|group| _ = self.drive_groups.insert(stripe, group))
+            }
             Some(MapKey::Rules) if !deleted => decode(record).map(|rules| self.rules = Some(rules)),
             Some(MapKey::Writer) if !deleted => Signature::of(record).map(|it| self.signature = Some(it)),
             _ => Ok(()),

@@ -69,7 +69,7 @@ impl Cut {
     }
 }
 
-/// A few hosts' drives, named by the place on the ring of members at which they begin.
+/// The name of a [`crate::DriveGroup`]. It is the place on the ring of members of the node that founded that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stripe(pub NonZeroU32);
 

@@ -6,6 +6,7 @@
 mod block;
 mod chunk;
 mod digest;
+mod drive_group;
 pub mod engine;
 mod error;
 pub mod frame;
@@ -22,6 +23,7 @@ pub mod weights;
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
 pub use chunk::{ChunkId, ChunkRef, Cut, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe, split_into_chunks};
 pub use digest::Digest;
+pub use drive_group::DriveGroup;
 pub use error::{Error, Result};
 pub use key::{KeyHash, KeyId};
 pub use member::{Incarnation, Member, NodeId, NodeKey};

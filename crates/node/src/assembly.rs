@@ -132,7 +132,8 @@ async fn serve(
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
     let weights =
         Weights::start(&config, clock, &transport, memory.clone(), saves.clone(), directory.clone());
-    let store = Store::start(&config, joined.cluster, clock, &transport, directory.clone(), memory);
+    let store =
+        Store::start(&config, (joined.cluster, &catalog), clock, &transport, directory.clone(), memory);
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let opening = store.clone();
     spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));
@@ -219,7 +220,7 @@ async fn serve(
         store.disks().close_after(leave).await;
     };
     tokio::select! {
-        error = membership::follow(updates, &links, &directory, &saves, &weights, &steering.rules) => Err(error),
+        error = membership::follow(updates, &links, &directory, store.disks(), &saves, &weights, &steering.rules) => Err(error),
         outcome = stop_when_told(terminate, &shutdown, &saves, stop) => outcome,
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::directory::Directory;
 use crate::saves::Saves;
 use crate::steering::Rulebook;
+use crate::store::Disks;
 use crate::weights::Weights;
 use crate::{Config, NodeError};
 
@@ -81,6 +82,7 @@ pub(crate) async fn follow(
     mut updates: impl Stream<Item = Update> + Unpin,
     links: &Links,
     directory: &Rc<Directory>,
+    disks: &Disks,
     saves: &Saves,
     weights: &Weights,
     rules: &Rulebook,
@@ -91,6 +93,7 @@ pub(crate) async fn follow(
         if !update.members.is_empty() || !update.forgotten.is_empty() {
             saves.members_changed();
         }
+        disks.learn_groups(std::mem::take(&mut update.drive_groups));
         directory.update(update);
         weights.follow_topology();
         if directory.machine().topology().is_proved_dead(links.id()) {

@@ -158,6 +158,20 @@ pub struct MemberTail {
     pub is_silent: bool,
 }
 
+/// The nodes that keep a stripe. Its record has no head.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct DriveGroup {
+    /// How many fragments restore a chunk.
+    #[prost(uint32, tag = "1")]
+    pub data: u32,
+    /// The key of the node for each fragment.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub holders: Vec<u64>,
+    /// Those of other nodes that may still have fragments.
+    #[prost(fixed64, repeated, tag = "3")]
+    pub previous: Vec<u64>,
+}
+
 /// The tail of the record that founds a cluster.
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct FoundingTail {

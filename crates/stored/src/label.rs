@@ -42,6 +42,12 @@ pub struct Fragment {
     /// The key of a record that listed the chunk.
     #[prost(fixed64, tag = "6")]
     pub record: u64,
+    /// If set, the record has no contents. It says that a fragment of the chunk with this id belongs to `stripe` too.
+    #[prost(bytes, tag = "8")]
+    pub alias_chunk: Vec<u8>,
+    /// Which fragment that is.
+    #[prost(uint32, tag = "9")]
+    pub alias_fragment: u32,
 }
 
 /// A session's uses of fragments whose labels name another.

@@ -48,8 +48,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The disk tier of the cache, if there is one.
     pub cache_disk: Option<CacheDisk>,
-    /// How chunks are cut for the drives.
-    pub cache_stripe: Layout,
+    /// How chunks are cut for the drives, unless that is left to the size of the cluster.
+    pub cache_stripe: Option<Layout>,
     /// The members of the metadata store.
     pub etcd_endpoints: Vec<String>,
     /// The prefix of the cluster's keys there.

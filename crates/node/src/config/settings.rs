@@ -167,7 +167,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub cache_write_budget: Option<String>,
-    /// Over how many hosts' drives each chunk is spread: 1 to 12 for data, plus 0 to 4 for parity. It outlasts as many hosts as it has parity. The same on every node [default: 3+1]
+    /// Over how many hosts' drives each chunk is spread: 1 to 12 for data, plus 0 to 4 for parity. It outlasts as many hosts as it has parity. The same on every node [default: 6+2 where that fits, else 3+1]
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
     pub cache_stripe: Option<String>,
@@ -369,8 +369,7 @@ impl Settings {
             data_dir,
             memory_bytes: memory.unwrap_or(1 << 30),
             cache_disk: has_disk.then_some(cache_disk),
-            cache_stripe: setting!(cache_stripe, "1 to 12, plus 0 to 4, such as 3+1 or 6+2", parsed)
-                .unwrap_or_default(),
+            cache_stripe: setting!(cache_stripe, "1 to 12, plus 0 to 4, such as 3+1 or 6+2", parsed),
             etcd_endpoints,
             etcd_prefix: self
                 .etcd_prefix

@@ -119,7 +119,7 @@ impl Inspector {
             counts: self.activity.counts(),
             replicas: self.weights.replicas(),
             draining: topology.member(me.key).is_some_and(|member| member.draining),
-            is_opening_drives: !self.admin.store.disks().is_open(),
+            is_opening_drives: !self.admin.store.disks().is_ready(),
             members: topology.members().len(),
             shards: topology.shards().len(),
             exposed_shards: topology.shards().filter(is_exposed).count(),

@@ -74,7 +74,7 @@ fn disk_view(chunks: &[ChunkRef], locations: &[Locations], topology: &Topology) 
     })
 }
 
-/// A spare fragment is not enough: a cluster that has shrunk keeps two of a stripe on one host.
+/// A spare fragment is not enough: a host may have two of a chunk while its group changes.
 fn outlasts_any_host(locations: &Locations, topology: &Topology) -> bool {
     let host = |node: NodeId| topology.member(node.key).map(|member| &member.host);
     let Locations(all) = locations;

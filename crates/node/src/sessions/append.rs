@@ -90,8 +90,9 @@ impl Sessions {
     ) -> Result<Result<u32, Verdict>> {
         let session = lock.session().clone();
         let (at, blocks) = (appending.at(), chunks.iter().map(|chunk| chunk.len() as u32).sum());
-        let follows_disk = self.holdings.with_copy(&session, |copy| follows_disk(copy, at, blocks));
-        let mut listing = self.listing_of(chunks, state, follows_disk.flatten());
+        let (follows_disk, last) =
+            self.holdings.with_copy(&session, |copy| follows_disk(copy, at, blocks)).unwrap_or_default();
+        let mut listing = self.listing_of(chunks, state, follows_disk, last);
         listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
@@ -154,15 +155,18 @@ impl Sessions {
 }
 
 /// Whether `blocks` at position `at` would continue what is on disk, unless they begin the session.
+/// Also the chunk before them, unless the session was forked with that.
 ///
 /// Those that were on disk and are stored again after a miss count as if they did not. Writing them takes the drives
 /// longer than reading them would have, so they would prolong the very overload in which they were shed.
-fn follows_disk(copy: &SessionCopy<Cached>, at: u32, blocks: u32) -> Option<bool> {
+fn follows_disk(copy: &SessionCopy<Cached>, at: u32, blocks: u32) -> (Option<bool>, Option<ChunkRef>) {
     let (before, previous) = copy.prefix(at).fold((0, None), |(count, _), chunk| (count + 1, Some(chunk)));
+    // Otherwise all forks of one prompt would write to its group.
+    let own = previous.filter(|_| at > copy.inherited());
     let was_missed = |held: &Held<Cached>| held.chunk.stripe.is_some() && !is_resident(held);
     match copy.chunks().get(before).is_some_and(was_missed) && at + blocks >= copy.handle().len {
-        true => Some(false),
-        false => previous.map(|chunk| chunk.stripe.is_some()),
+        true => (Some(false), own),
+        false => (previous.map(|chunk| chunk.stripe.is_some()), own),
     }
 }
 

@@ -119,7 +119,8 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.lock(chain, deadline).await?;
-        let mut listing = self.listing_of(new, 0, inherited.last().map(|it| it.stripe.is_some()));
+        // A branch begins in this node's group, or all that follow one prompt would write to the same.
+        let mut listing = self.listing_of(new, 0, inherited.last().map(|it| it.stripe.is_some()), None);
         listing[0].claimed_in = claimed_in;
         let chunks = [inherited, &listing].concat();
         let op = match attached_to {

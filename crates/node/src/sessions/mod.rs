@@ -422,13 +422,20 @@ impl Sessions {
         versions.unwrap_or_default()
     }
 
-    /// How new chunks are listed in the directory. That decides whether they go to disk.
+    /// How new chunks are listed in the directory. That decides whether they go to disk, where they keep to the group of `last`.
     ///
     /// Those within the last `state` blocks are charged to the drives only if they come to be written.
-    fn listing_of(&self, chunks: &[Chunk], state: u32, follows_disk: Option<bool>) -> Vec<ChunkRef> {
+    fn listing_of(
+        &self,
+        chunks: &[Chunk],
+        state: u32,
+        follows_disk: Option<bool>,
+        last: Option<ChunkRef>,
+    ) -> Vec<ChunkRef> {
         let lasting = chunks.len() - append::state_chunks(chunks, state).len();
         let bytes = append::bytes_of(&chunks[..lasting]).max((!chunks.is_empty()).into());
-        let stripe = self.holdings.store.disks().choose_stripe(bytes, follows_disk);
+        let stripe =
+            self.holdings.store.disks().choose_stripe(bytes, follows_disk, last.and_then(|it| it.stripe));
         chunks
             .iter()
             .enumerate()

@@ -126,7 +126,7 @@ impl Drain {
             saved_shards: self.saves.tally().saved_shards,
             // In this order, since a chunk that is written and drives that open both add fragments.
             unwritten_chunks: self.store.disks().unwritten_chunks(),
-            is_opening_drives: !self.store.disks().is_open(),
+            is_opening_drives: !self.store.disks().is_ready(),
             fragments: self.store.disks().status().fragments,
             obstacle: self
                 .obstacle

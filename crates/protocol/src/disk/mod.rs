@@ -6,27 +6,27 @@
 //!
 //! | who | decides | with |
 //! |---|---|---|
-//! | anybody | which members a stripe means, and how a chunk is cut | [`members`], [`Layout`] |
+//! | a holder | which nodes can keep fragments | [`Health`] |
+//! | a group's first holder | which holders the group has, and how its chunks are cut | [`Planner`], [`Layout`] |
 //! | a writer | which chunks are worth the wear, and when they leave | [`WriteBudget`], [`WriteQueue`], [`Deferred`] |
 //! | a holder | what it keeps, and what goes when it is full | [`Inventory`] |
 //! | a holder | whom it asks what is still listed, and how often | [`Round`], [`RoundPace`] |
 //! | a shard's owner | what it answers | [`Listings`] |
-//! | a holder | who takes its fragments when it leaves | [`adds_a_holder`] |
-//! | a holder | when it looks after a stripe | [`Siblings`] |
-//! | a holder | which fragments it moves, drops or makes again | [`Placement`], [`to_rebuild`] |
-//! | a holder | whether it cuts chunks anew while a member is out | [`Outages`] |
+//! | a holder | when it compares its fragments with the group's | [`Passes`] |
+//! | a holder | which fragments it copies, makes or erases | [`Target`] |
 //! | a reader | whom to ask, and which fragments to read from whom | [`Search`], [`ReadPlan`] |
 //! | a reader | whom to wait for while the cluster starts | [`Latecomers`] |
 
 mod budget;
 mod deferred;
+mod health;
 mod latecomers;
 mod marks;
-mod narrowing;
-mod placement;
+mod passes;
+mod planner;
 mod queue;
 mod reads;
-mod repair;
+mod reconcile;
 mod search;
 mod stripe;
 #[cfg(test)]
@@ -36,17 +36,21 @@ use std::time::Duration;
 
 pub use budget::WriteBudget;
 pub use deferred::{Deferred, is_milestone};
+pub use health::{Condition, Fill, Health, PING_INTERVAL, Report, STRAGGLER_TIME, Standing};
 pub use latecomers::Latecomers;
 pub use marks::{
-    Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Witness,
+    Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Tally,
+    Witness,
 };
-pub use narrowing::{Fill, Narrowing, Outages};
-pub use placement::{Placement, Step};
+pub use passes::{Outline, Passes};
+pub use planner::{
+    Planner, is_leaving, layout_of, places_for_write, provisional_group, ring_from, stripe_of,
+};
 pub use queue::{Queued, Reference, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
-pub use repair::{Review, Siblings, adds_a_holder, to_rebuild};
+pub use reconcile::{Place, Step, Target};
 pub use search::{Goal, Holdings, Locations, Search};
-pub use stripe::{Fragment, FragmentId, Layout, members, members_beyond, stripe_of, writable};
+pub use stripe::{Fragment, FragmentId, Layout};
 
 /// The least time between the ticks of a [`Search`] or a [`ReadPlan`].
 ///

@@ -214,10 +214,15 @@ impl<B> WriteQueue<B> {
     pub fn take(&mut self, now: Time, is_flushing: bool) -> Option<Vec<Queued<B>>> {
         self.poll_timeout().filter(|due| is_flushing || *due <= now)?;
         let (stripe, mut batch, mut bytes) = (self.waiting.front()?.1.chunk.stripe, Vec::new(), 0);
+        // Sessions keep to their groups, so chunks of several stripes alternate. The look ahead is bounded.
+        let mut passed = 0;
         while bytes < self.room_bytes()
             && batch.len() < MAX_BATCH_CHUNKS
-            && let Some((_, queued)) = self.waiting.pop_front_if(|(_, it)| it.chunk.stripe == stripe)
+            && let Some(at) = (passed..self.waiting.len().min(MAX_BATCH_CHUNKS))
+                .find(|at| self.waiting[*at].1.chunk.stripe == stripe)
+            && let Some((_, queued)) = self.waiting.remove(at)
         {
+            passed = at;
             bytes += u64::from(queued.chunk.bytes);
             batch.push(queued);
         }

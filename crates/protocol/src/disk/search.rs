@@ -1,9 +1,6 @@
 //! Finds out who holds the fragments of some chunks of one stripe.
 //!
-//! The members for which the fragments were meant are asked first. The others are asked only if that is not enough.
-//! Members beyond the horizon come last, for a chunk that would otherwise be missed.
-
-use std::collections::BTreeSet;
+//! The holders of its group are asked first, the previous ones only if that is not enough, and nobody else.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -30,8 +27,6 @@ pub struct Search {
     members: Vec<Asked>,
     /// How many of the members may be asked so far.
     reach: usize,
-    /// How many of them are within the horizon.
-    near: usize,
     found: Vec<Locations>,
     ticks: u32,
 }
@@ -56,8 +51,6 @@ pub struct Holdings {
     pub may_grow: bool,
     /// A drive hangs that it has yet to read. Nobody waits for that, but it may have any fragment.
     pub has_unread_drive: bool,
-    /// It has no drives, so no chunk was cut with it in mind.
-    pub is_driveless: bool,
 }
 
 /// Who holds which fragments of one chunk.
@@ -70,12 +63,8 @@ struct Asked {
     state: State,
     silent_ticks: u32,
     pulse: u32,
-    is_drained: bool,
     is_excused: bool,
     has_unread_drive: bool,
-    is_driveless: bool,
-    /// The same for all members on one host.
-    host: NodeId,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,24 +77,12 @@ enum State {
 }
 
 impl Search {
-    /// For this many chunks, among a stripe's [`super::members`]. `layout` is the usual one.
+    /// For this many chunks, among the holders of a group with `layout` and then its previous ones.
     pub fn new(goal: Goal, layout: Layout, members: impl IntoIterator<Item = NodeId>, chunks: usize) -> Self {
         let members: Vec<_> = members.into_iter().map(Asked::new).collect();
         let reach = layout.fragments().len().min(members.len());
-        let (near, found) = (members.len(), vec![Locations::default(); chunks]);
-        Self { goal, layout, members, reach, near, found, ticks: 0 }
-    }
-
-    /// Before it takes a chunk for lost, it asks [`super::members_beyond`] too.
-    pub fn and_beyond(mut self, members: impl IntoIterator<Item = NodeId>) -> Self {
-        self.members.extend(members.into_iter().map(Asked::new));
-        self
-    }
-
-    /// Drained members have given their fragments to others, which may then have several of one chunk.
-    pub fn with_drained(mut self, is_drained: impl Fn(NodeId) -> bool) -> Self {
-        self.members.iter_mut().for_each(|member| member.is_drained = is_drained(member.node));
-        self
+        let found = vec![Locations::default(); chunks];
+        Self { goal, layout, members, reach, found, ticks: 0 }
     }
 
     /// These have been silent since before the chunks were written. They are asked, but their silence hides nothing.
@@ -114,22 +91,9 @@ impl Search {
         self
     }
 
-    /// A host takes one fragment of a chunk, however many nodes it has. It is for the members within the horizon.
-    pub fn with_hosts<H: PartialEq>(mut self, host_of: impl Fn(NodeId) -> H) -> Self {
-        let near = &mut self.members[..self.near];
-        let hosts = Vec::from_iter(near.iter().map(|member| host_of(member.node)));
-        for (at, host) in hosts.iter().enumerate() {
-            near[at].host = near[hosts.iter().position(|it| it == host).unwrap_or(at)].node;
-        }
-        self
-    }
-
     /// Somebody to ask about all of the chunks.
     pub fn poll_question(&mut self) -> Option<NodeId> {
         if (self.ticks >= LATE_TICKS || !self.is_waiting()) && !self.has_reached_goal() {
-            self.reach = self.reach.max(self.near);
-        }
-        if !self.is_waiting() && !self.found.iter().all(Locations::is_readable) {
             self.reach = self.members.len();
         }
         let member = self.members[..self.reach].iter_mut().find(|it| it.state == State::Due)?;
@@ -142,7 +106,6 @@ impl Search {
         let Some(member) = self.members.iter_mut().find(|member| member.node == node) else { return };
         member.silent_ticks = 0;
         member.has_unread_drive = holdings.has_unread_drive;
-        member.is_driveless = holdings.is_driveless;
         if !holdings.may_grow {
             member.state = State::Answered;
         }
@@ -183,29 +146,27 @@ impl Search {
         !self.is_waiting() || (self.ticks > 0 && self.has_reached_goal())
     }
 
-    /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment,
-    /// and one of them with those of the drained members too.
-    pub fn is_all_lost(&self) -> bool {
-        let is_any_unheard = self.members.iter().any(|it| it.may_have_more() && !it.is_drained);
-        let counts = |it: &&Asked| it.may_have_more() || it.is_drained && is_any_unheard;
-        let unheard = self.members.iter().filter(counts).count();
-        let with_drives = self.members[..self.near].iter().filter(|it| !it.is_driveless);
-        let hosts = BTreeSet::from_iter(with_drives.map(|it| it.host));
-        let usual = self.layout.on_hosts(hosts.len()).fragments().next();
-        // A chunk that was written on two hosts has stayed on two.
-        if self.unheard_near() >= 2 {
-            return false;
-        }
-        self.found.iter().all(|Locations(found)| {
-            let fragments =
-                found.iter().map(|(_, fragment)| *fragment).chain(usual.filter(|_| found.is_empty()));
-            fragments.map(Fragment::needed).all(|needed| found.len() + unheard < needed)
-        })
+    /// Whether each chunk can be restored.
+    pub fn has_found_all(&self) -> bool {
+        self.found.iter().all(Locations::is_readable)
     }
 
-    /// The same, even if one of the stripe's members had whole copies, from a time when few hosts could take fragments.
+    /// Whether no chunk could be restored, even if a member that has not answered came back with a fragment.
+    ///
+    /// Two such members may have all of a chunk that was written while few hosts could take fragments.
+    pub fn is_all_lost(&self) -> bool {
+        let (unheard, usual) = (self.unheard(), self.layout.fragments().next());
+        unheard < 2
+            && self.found.iter().all(|Locations(found)| {
+                let fragments =
+                    found.iter().map(|(_, fragment)| *fragment).chain(usual.filter(|_| found.is_empty()));
+                fragments.map(Fragment::needed).all(|needed| found.len() + unheard < needed)
+            })
+    }
+
+    /// The same, even if one member had whole copies.
     pub fn is_surely_lost(&self) -> bool {
-        self.unheard_near() == 0 && self.is_all_lost()
+        self.unheard() == 0 && self.is_all_lost()
     }
 
     /// The members that have not answered, unless the others had enough.
@@ -219,8 +180,8 @@ impl Search {
         self.found
     }
 
-    fn unheard_near(&self) -> usize {
-        self.members[..self.near].iter().filter(|it| it.may_have_more() && !it.is_drained).count()
+    fn unheard(&self) -> usize {
+        self.members.iter().filter(|it| it.may_have_more()).count()
     }
 
     fn is_waiting(&self) -> bool {
@@ -228,7 +189,7 @@ impl Search {
     }
 
     fn has_reached_goal(&self) -> bool {
-        let parity = if self.goal == Goal::Whole { self.layout.on_hosts(self.near).parity() } else { 0 };
+        let parity = if self.goal == Goal::Whole { self.layout.parity() } else { 0 };
         self.goal != Goal::Census && self.found.iter().all(|locations| locations.surplus() >= Some(parity))
     }
 }
@@ -240,11 +201,8 @@ impl Asked {
             state: State::Due,
             silent_ticks: 0,
             pulse: 0,
-            is_drained: false,
             is_excused: false,
             has_unread_drive: false,
-            is_driveless: false,
-            host: node,
         }
     }
 

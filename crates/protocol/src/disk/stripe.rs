@@ -1,17 +1,13 @@
-//! Which members a stripe means, and the fragments into which a chunk is cut for them.
+//! The fragments into which a chunk is cut.
 
-use std::collections::BTreeSet;
 use std::fmt;
-use std::num::NonZeroU32;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, Stripe};
+use tensorkeel_core::{ChunkId, NodeId};
 
 use crate::directory::Topology;
 
-/// No fragment is put further along the ring than this many members that stay.
-const HORIZON: usize = 16;
 const MAX_DATA_FRAGMENTS: u8 = 12;
 
 /// How a chunk is cut: into `data` equal fragments, and `parity` more. Any `data` of them restore it.
@@ -35,71 +31,6 @@ pub struct FragmentId {
     pub fragment: Fragment,
 }
 
-/// The stripe that begins at `writer`.
-pub fn stripe_of(writer: NodeKey) -> Stripe {
-    Stripe(NonZeroU32::new((writer.0 >> u32::BITS) as u32).unwrap_or(NonZeroU32::MIN))
-}
-
-/// The members that may hold fragments of `stripe`, the likeliest first.
-///
-/// That is the order of the ring, except that no host or rack has a second turn before the others have had theirs.
-pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
-    let mut ranked = Vec::<(_, &Member)>::new();
-    let ring = with_nearness(topology, stripe).map_while(|(member, is_near)| Some((member, is_near?)));
-    for (member, _) in ring.filter(|(_, is_near)| *is_near) {
-        let on_host = ranked.iter().filter(|(_, other)| other.host == member.host).count();
-        let in_rack = ranked.iter().filter(|(_, other)| other.shares_rack_with(member));
-        ranked.push(((on_host, in_rack.count()), member));
-    }
-    ranked.sort_by_key(|(rank, _)| *rank);
-    ranked.into_iter().map(|(_, member)| member).collect()
-}
-
-/// All the others. Those that were within the horizon before more members joined may still have fragments.
-pub fn members_beyond(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &Member> {
-    with_nearness(topology, stripe).filter(|(_, is_near)| *is_near != Some(true)).map(|(member, _)| member)
-}
-
-/// The ring, and whether each member is within the horizon. That is `None` once no further one is.
-///
-/// Members that have been drained or have stopped stay on the ring, and must not use up the horizon.
-/// Among the first they still count as near, since they may have fragments or come back.
-fn with_nearness(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = (&Member, Option<bool>)> {
-    let mut staying = 0;
-    ring_from(topology, stripe).enumerate().map(move |(index, member)| {
-        let is_near = (staying < HORIZON).then_some(index < HORIZON || !member.draining);
-        staying += usize::from(!member.draining);
-        (member, is_near)
-    })
-}
-
-fn ring_from(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &Member> {
-    topology.successors(NodeKey((u64::from(stripe.0.get()) << u32::BITS) - 1))
-}
-
-/// Those of a stripe's [`members`] that may be given a fragment: one on each host, apart from the hosts of those that `have` one.
-///
-/// The racks with the fewest fragments come first, counting those of `have` and of all who come earlier.
-pub fn writable(
-    topology: &Topology,
-    stripe: Stripe,
-    have: &[NodeId],
-    is_usable: impl Fn(NodeId) -> bool,
-) -> Vec<NodeId> {
-    let mut taken: Vec<_> = have.iter().filter_map(|id| topology.member(id.key)).collect();
-    let mut ranked = Vec::new();
-    for member in members(topology, stripe) {
-        // One that is only stopping keeps its disk, and takes what the others flush as they stop.
-        let is_leaving = member.draining && !member.stopping;
-        if !is_leaving && taken.iter().all(|other| other.host != member.host) && is_usable(member.id) {
-            ranked.push((taken.iter().filter(|other| other.shares_rack_with(member)).count(), member.id));
-            taken.push(member);
-        }
-    }
-    ranked.sort_by_key(|(rank, _)| *rank);
-    ranked.into_iter().map(|(_, node)| node).collect()
-}
-
 impl Layout {
     /// With more, some choices of fragments would not restore their chunk.
     pub const MAX_PARITY: u8 = 4;
@@ -110,7 +41,7 @@ impl Layout {
         is_valid.then_some(Self { data, parity })
     }
 
-    /// The same or a narrower one, for `holders` that are [`writable`].
+    /// The same or a narrower one, for `holders` that are on different hosts, with their racks taking turns.
     ///
     /// A chunk outlasts a rack only if no rack has more of its fragments than there is parity. With a single rack,
     /// or without parity, nothing is gained by that.
@@ -123,15 +54,6 @@ impl Layout {
         let mut widest_first =
             (2..=holders.len().min(self.fragments().len())).rev().map(|it| self.on_hosts(it));
         widest_first.find(outlasts_a_rack).unwrap_or(self.on_hosts(holders.len()))
-    }
-
-    /// The same for the [`members`] of `stripe` that count, whether or not they could take a fragment now.
-    pub fn for_members(self, topology: &Topology, stripe: Stripe, counts: impl Fn(NodeId) -> bool) -> Self {
-        let mut hosts = BTreeSet::new();
-        let one_a_host = members(topology, stripe)
-            .into_iter()
-            .filter(|member| counts(member.id) && hosts.insert(&member.host));
-        self.among(topology, &Vec::from_iter(one_a_host.map(|member| member.id)))
     }
 
     /// The same or a narrower one, whose fragments fit on this many hosts. From two on, its share of parity is no less.

@@ -1,10 +1,11 @@
 //! Stories of writers, holders and readers, without drives or links.
 
+mod groups;
+
 use std::collections::BTreeSet;
 
 use tensorkeel_core::{
-    ChunkId, ChunkRef, ConfigId, Digest, Incarnation, Member, Name, Namespace, NodeId, NodeKey, SessionId,
-    ShardConfig, ShardId, Slot, Stamp, Token,
+    ChunkId, ChunkRef, Digest, Incarnation, Member, Name, Namespace, NodeId, NodeKey, SessionId, Stamp,
 };
 
 use super::*;
@@ -65,49 +66,23 @@ mod stripes {
     use super::*;
 
     #[test]
-    fn a_stripe_begins_at_its_writer_and_prefers_other_racks_and_never_repeats_a_host() {
-        let (x, y) = (Some("x"), Some("y"));
-        let topology = ring(&[("a", y), ("b", x), ("b", x), ("c", x), ("d", y)]);
-
-        let order = writable(&topology, stripe_of(node(1).key), &[], |_| true);
-
-        assert_eq!(order, [1, 4, 0, 3].map(node));
-        assert_eq!(
-            writable(&topology, stripe_of(node(1).key), &[node(2)], |it| it != node(4)),
-            [0, 3].map(node)
-        );
-    }
-
-    #[test]
-    fn members_that_have_left_do_not_use_up_the_horizon() {
-        for stopping in [false, true] {
-            let (mut topology, stripe) = (Topology::default(), stripe_of(node(0).key));
-            for number in 0..60 {
-                let (usual, draining) = (member(node(number), &format!("h{number}"), None), number < 40);
-                topology.learn_member(Member { draining, stopping: draining && stopping, ..usual });
-            }
-
-            let holders = writable(&topology, stripe, &[], |it| it >= node(40));
-
-            assert_eq!(holders, Vec::from_iter((40..56).map(node)));
-            assert_eq!(members(&topology, stripe).len() + members_beyond(&topology, stripe).count(), 60);
-        }
-    }
-
-    #[test]
     fn no_rack_gets_more_fragments_than_there_is_parity_unless_there_is_only_one() {
         let placed = |racks: &str, usual: &str, unusable: &[u64]| {
             let places =
                 racks.split(' ').zip(["a", "b", "c", "d", "e", "f"]).map(|(rack, host)| (host, Some(rack)));
             let (topology, stripe) = (ring(&Vec::from_iter(places)), stripe_of(node(0).key));
-            let holders =
-                writable(&topology, stripe, &[], |it| unusable.iter().all(|other| node(*other) != it));
-            let layout = usual.parse::<Layout>().unwrap().among(&topology, &holders);
-            Vec::from_iter(holders.into_iter().take(layout.fragments().len()).map(|it| (it.key.0 >> 40) - 1))
+            let standing = |member: &Member| match unusable.iter().any(|it| node(*it) == member.id) {
+                true => Standing::Out,
+                false => Standing::Up(Fill::Low),
+            };
+            let planner = Planner { topology: &topology, wanted: usual.parse().ok(), standing: &standing };
+            Vec::from_iter(
+                planner.plan(stripe, &Default::default()).holders.iter().map(|it| (it.0 >> 40) - 1),
+            )
         };
 
         assert_eq!(placed("w w x x y z", "3+1", &[]), [0, 2, 4, 5]);
-        assert_eq!(placed("w w x x y z", "3+1", &[2]), [0, 4, 5, 3]);
+        assert_eq!(placed("w w x x y z", "3+1", &[2]), [0, 3, 4, 5]);
         assert_eq!(placed("w w x x y z", "3+1", &[5]), [0, 2, 4]);
         assert_eq!(placed("w w w x x x", "3+1", &[]), [0, 3]);
         assert_eq!(placed("w w w x x x", "3+0", &[]), [0, 3, 1]);
@@ -129,289 +104,6 @@ mod stripes {
         );
         assert_eq!([2, 6, 11].map(|it| on_hosts("8+4", it)), ["1+1", "4+2", "7+4"]);
         assert_eq!([2, 3].map(|it| on_hosts("1+4", it)), ["1+1", "1+2"]);
-    }
-
-    #[test]
-    fn a_member_that_falls_silent_is_repaired_sooner_than_one_that_has_said_that_it_stops() {
-        let first_repair = |topology: &Topology| {
-            let (mut siblings, grace) = (Siblings::default(), Duration::from_secs(30));
-            let stripes = [stripe_of(node(0).key)];
-            (0..60).find(|&it| {
-                !siblings
-                    .review(at(it.into()), topology, stripes, Layout::default(), grace, |node| {
-                        topology.is_deposed(node)
-                    })
-                    .hit
-                    .is_empty()
-            })
-        };
-        let (mut stopped, mut silent) =
-            [(); 2].map(|()| ring(&["a", "b", "c", "d"].map(|it| (it, None)))).into();
-
-        stopped.learn_member(Member { stopping: true, ..member(node(1), "b", None) });
-        for (epoch, owner) in [(1, node(1)), (2, node(2))] {
-            let (token, backups) =
-                (Token { generation: 1, epoch, config: ConfigId(epoch) }, Default::default());
-            silent.learn_config(&ShardConfig {
-                shard: ShardId(Slot(0)),
-                last: Slot(9),
-                token,
-                owner,
-                backups,
-            });
-        }
-
-        assert_eq!([&stopped, &silent].map(first_repair), [Some(30), Some(5)]);
-    }
-
-    #[test]
-    fn one_holder_rebuilds_what_a_restarted_member_has_lost() {
-        let (mut topology, mut siblings) =
-            (ring(&["a", "b", "c", "d"].map(|it| (it, None))), Siblings::default());
-        let (stripe, grace) = (stripe_of(node(0).key), Duration::from_secs(60));
-        let mut review = |topology: &_| {
-            siblings.review(at(1.0), topology, [stripe], Layout::default(), grace, |_| false).hit
-        };
-        assert_eq!(review(&topology), []);
-
-        topology.learn_member(member(NodeId { incarnation: Incarnation(2), ..node(0) }, "a", None));
-
-        assert_eq!([review(&topology), review(&topology)], [vec![stripe], vec![]]);
-        let rebuilds =
-            |me, left: &[u64]| to_rebuild(node(me), &on(left), Layout::default()).map(|(lost, _)| lost);
-        assert_eq!([1, 2, 3].map(|me| rebuilds(me, &[1, 2, 3])), [Some(vec![fragment(0)]), None, None]);
-        assert_eq!([rebuilds(0, &[0, 1, 2, 3]), rebuilds(0, &[0, 1])], [None, None]);
-    }
-
-    #[test]
-    fn a_repair_may_evict_for_a_far_member_only_if_that_has_said_that_it_stands_in() {
-        let (hosts, stripe) = (Vec::from_iter((0..18).map(|it| format!("h{it}"))), stripe_of(node(0).key));
-        let after_loss = |number: u64, said: &[_], is_forgotten: bool| {
-            let mut topology = ring(&Vec::from_iter(hosts.iter().map(|it| (it.as_str(), None))));
-            let (mut siblings, next) =
-                (Siblings::default(), NodeId { incarnation: Incarnation(2), ..node(number) });
-            let review = |siblings: &mut Siblings, topology: &_| {
-                siblings.review(at(1.0), topology, [stripe], Layout::default(), Duration::MAX, |_| false)
-            };
-            review(&mut siblings, &topology);
-            siblings.heard(node(number), said.into());
-            siblings.heard(next, Vec::new());
-            match is_forgotten {
-                true => topology.forget_member(next.key),
-                false => topology.learn_member(member(next, &hosts[number as usize], None)),
-            }
-            let Review { hit, in_doubt } = review(&mut siblings, &topology);
-            (hit.len(), in_doubt.len())
-        };
-
-        for is_forgotten in [false, true] {
-            assert_eq!([5, 6, 15].map(|it| after_loss(it, &[stripe], is_forgotten)), [(1, 0); 3]);
-            let of_another = [5, 6, 15, 17].map(|it| after_loss(it, &[stripe_of(node(1).key)], is_forgotten));
-            assert_eq!(of_another, [(1, 0), (0, 1), (0, 1), (0, 0)]);
-        }
-    }
-
-    #[test]
-    fn a_far_member_s_loss_calls_for_a_round_although_it_no_longer_names_the_stripe() {
-        let (hosts, stripe) = (Vec::from_iter((0..18).map(|it| format!("h{it}"))), stripe_of(node(0).key));
-        let topology = ring(&Vec::from_iter(hosts.iter().map(|it| (it.as_str(), None))));
-        let after_loss = |number: u64, said: &[_]| {
-            let (mut siblings, troubled) = (Siblings::default(), [node(number).key].into());
-            siblings.review(at(1.0), &topology, [stripe], Layout::default(), Duration::MAX, |_| false);
-            siblings.heard(node(number), said.into());
-            let review = siblings.review_losses(&topology, [stripe], Layout::default(), &troubled);
-            (review.hit.len(), review.in_doubt.len())
-        };
-
-        assert_eq!([5, 6, 15].map(|it| after_loss(it, &[stripe])), [(1, 0); 3]);
-        assert_eq!([5, 6, 15, 17].map(|it| after_loss(it, &[])), [(1, 0), (0, 1), (0, 1), (0, 0)]);
-    }
-
-    #[test]
-    fn a_fragment_that_is_handed_over_goes_where_one_host_s_absence_still_costs_nothing() {
-        let heirs = |left: &[(u64, usize)], leaving| {
-            let left = Vec::from_iter(left.iter().map(|&(holder, index)| (node(holder), fragment(index))));
-            Vec::from_iter((1..5).filter(|&heir| adds_a_holder(&left, (node(heir), fragment(leaving)))))
-        };
-
-        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3)], 0), [4]);
-        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (4, 3)], 0), [3, 4], "these two have the same one");
-        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (3, 0)], 0), [4], "its other copy has no host of its own");
-        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (4, 0)], 0), [0; 0]);
-    }
-}
-
-mod placements {
-    use super::*;
-
-    /// Lets one holder after the other take its step, among the members `0..hosts`, until none has any.
-    fn settled(start: &[(u64, usize)], hosts: u64) -> Vec<(NodeId, Fragment)> {
-        let mut locations = Locations(start.iter().map(|&(at, index)| (node(at), fragment(index))).collect());
-        let (ranked, layout) = (&Vec::from_iter((0..hosts).map(node)), Layout::default());
-        for _ in 0..20 {
-            let step = |&(me, own): &(NodeId, Fragment)| {
-                let view =
-                    Placement { me, locations: &locations, ranked, unheard: &[], layout, may_recut: false };
-                Some((me, own, view.step(own))).filter(|(.., step)| *step != Step::Stay)
-            };
-            match locations.0.iter().find_map(step) {
-                Some((_, fragment, Step::Copy(to))) => locations.0.push((to, fragment)),
-                Some((.., Step::Rebuild { lost, .. })) => locations.0.extend(lost),
-                Some((me, own, Step::Drop)) => locations.0.retain(|it| *it != (me, own)),
-                Some(step) => panic!("{step:?}"),
-                None => return locations.0.to_vec(),
-            }
-            assert!(locations.is_readable(), "{start:?} has become {locations:?}");
-        }
-        panic!("{start:?} never settles")
-    }
-
-    #[test]
-    fn wherever_fragments_lie_they_end_on_the_first_members_one_on_each() {
-        // Member 5 lies beyond the horizon, and "6" has lost its fragment. The fifth is a duplicate.
-        for number in 0..7u64.pow(5) {
-            let start = (0..5).map(|place| (number / 7u64.pow(place) % 7, place as usize % 4));
-            let start = Vec::from_iter(BTreeSet::from_iter(start.filter(|(at, _)| *at < 6)));
-            if BTreeSet::from_iter(start.iter().map(|(_, index)| index)).len() >= 3 {
-                let end = settled(&start, 5);
-                let (holders, fragments): (BTreeSet<_>, BTreeSet<_>) = end.iter().copied().unzip();
-                assert!(end.len() == 4 && fragments.len() == 4, "{start:?} ends as {end:?}");
-                assert_eq!(holders, BTreeSet::from_iter((0..4).map(node)));
-            }
-        }
-    }
-
-    #[test]
-    fn two_fragments_stay_on_one_host_while_there_is_no_other() {
-        assert_eq!(settled(&[(0, 0), (1, 1), (2, 2), (2, 3)], 3).len(), 4);
-    }
-
-    #[test]
-    fn nothing_is_made_again_for_a_member_that_may_be_back_soon() {
-        let (locations, ranked) = (&on(&[0, 1, 2]), &Vec::from_iter((0..5).map(node)));
-        let (me, unheard, layout) = (node(0), &[node(3)], Layout::default());
-        let view = Placement { me, locations, ranked, unheard, layout, may_recut: false };
-        assert_eq!(view.step(fragment(0)), Step::Wait);
-    }
-
-    #[test]
-    fn a_chunk_is_not_lost_while_members_beyond_the_horizon_may_have_it() {
-        let mut search =
-            Search::new(Goal::Readable, Layout::default(), (0..4).map(node), 1).and_beyond((4..8).map(node));
-        while let Some(member) = search.poll_question() {
-            assert!(!search.is_all_lost());
-            let has = (0..3).find(|index| node(4 + *index as u64) == member);
-            let fragments = Vec::from_iter(has.map(|index| (0, fragment(index))));
-            search.answered(member, Holdings { fragments, ..Holdings::default() });
-        }
-        assert!(search.is_over() && !search.is_all_lost() && search.into_found()[0].is_readable());
-    }
-}
-
-mod narrowings {
-    use super::*;
-
-    const FOUR: [(&str, Option<&str>); 4] = [("a", None), ("b", None), ("c", None), ("d", None)];
-
-    /// When chunks are first due to be cut anew, and how. `state` says how each member is at each second.
-    fn first_due(
-        places: &[(&str, Option<&str>)],
-        state: impl Fn(u64, u32) -> &'static str,
-    ) -> Option<(u32, Layout)> {
-        let mut outages = Outages::default();
-        (0..100).find_map(|second| {
-            let mut topology = Topology::default();
-            for (number, &(host, rack)) in (0..).zip(places) {
-                let (draining, fill) = match state(number, second) {
-                    "draining" => (true, Fill::Low),
-                    "drained" => (true, Fill::Empty),
-                    "driveless" => (false, Fill::NoDrives),
-                    "half full" => (false, Fill::High),
-                    _ => (false, Fill::Low),
-                };
-                topology.learn_member(Member { draining, ..member(node(number), host, rack) });
-                outages.heard(node(number), fill);
-            }
-            let is_away = |it| (0..9).any(|number| node(number) == it && state(number, second) == "away");
-            outages.review(at(second.into()), &topology, Duration::from_secs(30), is_away);
-            let narrowing = outages.narrowing(&topology, stripe_of(node(0).key), Layout::default())?;
-            narrowing.is_due.then_some((second, narrowing.layout))
-        })
-    }
-
-    fn at_second(second: u32, layout: &str) -> Option<(u32, Layout)> {
-        Some((second, layout.parse().unwrap()))
-    }
-
-    #[test]
-    fn chunks_are_cut_anew_once_a_member_that_they_need_has_been_of_no_use_for_the_whole_grace() {
-        for why in ["away", "drained", "driveless"] {
-            let always = |number, _| if number == 1 { why } else { "" };
-            let with_breaks = |number, second| if number == 1 && second % 30 != 0 { why } else { "" };
-            assert_eq!(first_due(&FOUR, always), at_second(30, "2+1"));
-            assert_eq!(first_due(&FOUR[..3], always), at_second(30, "1+1"));
-            assert_eq!(first_due(&FOUR, with_breaks), None);
-            assert_eq!(first_due(&FOUR[..2], always), None);
-            assert_eq!(first_due(&[&FOUR[..], &[("e", None)]].concat(), always), None);
-        }
-    }
-
-    #[test]
-    fn cutting_anew_waits_for_drains_and_for_drives_that_are_half_empty() {
-        let drain = |number, second| {
-            if number != 1 {
-                ""
-            } else if second < 50 {
-                "draining"
-            } else {
-                "drained"
-            }
-        };
-        assert_eq!(first_due(&FOUR, drain), at_second(80, "2+1"));
-
-        let racks = [("a", Some("x")), ("b", Some("y")), ("c", Some("z")), ("d", Some("x"))];
-        for (other, obstacle) in [(0, "half full"), (3, "draining"), (0, "away")] {
-            let state = |number, second| match number {
-                1 => "away",
-                _ if number == other && (25..50).contains(&second) => obstacle,
-                _ => "",
-            };
-            assert_eq!(first_due(&racks, state), at_second(50, "1+1"), "{obstacle}");
-        }
-    }
-
-    /// The steps for the thirds on `wide`, while the first `halves` of the members from 1 on have halves.
-    fn steps(wide: &[u64], halves: usize, ranked: &[u64], narrowing: Option<&Narrowing>) -> Vec<Step> {
-        let (layout, ranked) = (Layout::default(), &Vec::from_iter(ranked.iter().copied().map(node)));
-        let mut locations = on(wide);
-        locations.0.extend((1..).map(node).zip(layout.on_hosts(3).fragments().take(halves)));
-        let step = |&at: &u64| {
-            Placement { me: node(at), locations: &locations, ranked, unheard: &[], layout, may_recut: false }
-                .step_with(fragment(at as usize), narrowing)
-        };
-        wide.iter().map(step).collect()
-    }
-
-    #[test]
-    fn one_holder_cuts_a_chunk_anew_and_the_wide_fragments_go_once_it_is_whole() {
-        let holders = Vec::from_iter((1..4).map(node));
-        let due = Narrowing { layout: Layout::default().on_hosts(3), holders, is_due: true };
-        let not_due = Narrowing { is_due: false, ..due.clone() };
-        let steps = |halves, narrowing| steps(&[1, 2, 3], halves, &[1, 2, 3], Some(narrowing));
-
-        assert_eq!(steps(0, &due), [Step::Narrow(on(&[1, 2, 3]).0.to_vec()), Step::Wait, Step::Wait]);
-        assert_eq!([steps(2, &due), steps(0, &not_due)], [vec![Step::Wait; 3], vec![Step::Stay; 3]]);
-        assert_eq!([steps(3, &due), steps(3, &not_due)], [vec![Step::Drop; 3], vec![Step::Drop; 3]]);
-    }
-
-    #[test]
-    fn a_member_that_returns_meanwhile_leaves_no_chunk_in_two_layouts() {
-        let all = [0, 1, 2, 3];
-        let whole = Narrowing { layout: Layout::default(), holders: all.map(node).into(), is_due: false };
-
-        assert_eq!(steps(&all, 3, &all, Some(&whole)), vec![Step::Drop; 4]);
-        assert_eq!(steps(&all[1..], 3, &all, None), vec![Step::Wait; 3], "nothing is made again");
-        assert_eq!(steps(&all, 2, &all, Some(&whole)), vec![Step::Stay; 4]);
     }
 }
 
@@ -591,16 +283,6 @@ mod searches {
     }
 
     #[test]
-    fn one_who_is_away_may_have_the_fragments_of_drained_members_too() {
-        for (away, is_lost) in [(0, true), (1, false)] {
-            let mut search = search().with_drained(|it| [4, 5].map(node).contains(&it));
-            answer(&mut search, 0, Some(0));
-            (1 + away..6).for_each(|from| answer(&mut search, from, None));
-            assert_eq!(search.is_all_lost(), is_lost);
-        }
-    }
-
-    #[test]
     fn two_who_are_away_may_have_all_of_a_chunk_from_before_a_growth() {
         for (away, is_lost) in [(1, true), (2, false)] {
             let mut search = search();
@@ -621,16 +303,10 @@ mod searches {
     #[test]
     fn one_who_is_away_may_have_all_of_a_chunk_if_at_most_two_hosts_have_drives() {
         for (hosts, is_lost) in [(1, false), (2, false), (3, true)] {
-            let mut on_few_hosts = search().with_hosts(|it| it.key.0 % hosts);
-            (1..6).for_each(|from| answer(&mut on_few_hosts, from, None));
-            assert_eq!(on_few_hosts.is_all_lost(), is_lost);
-
-            let mut with_few_drives = search();
-            for from in 1..6 {
-                with_few_drives
-                    .answered(node(from), Holdings { is_driveless: from >= hosts, ..Holdings::default() });
-            }
-            assert_eq!(with_few_drives.is_all_lost(), is_lost);
+            let mut search =
+                Search::new(Goal::Readable, Layout::default().on_hosts(hosts), (0..6).map(node), 1);
+            (1..6).for_each(|from| answer(&mut search, from, None));
+            assert_eq!(search.is_all_lost(), is_lost);
         }
     }
 

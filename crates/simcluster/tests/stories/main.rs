@@ -6,6 +6,7 @@ mod attachments;
 mod cuts;
 mod drives;
 mod emptied;
+mod groups;
 mod handles;
 mod idle;
 mod keys;

@@ -77,7 +77,7 @@ impl Audit {
     }
 
     async fn ask(&self, chunks: Vec<ChunkRef>) {
-        let found = self.locator.find(&chunks, Goal::Readable, Scope::Near).await;
+        let found = self.locator.find(&chunks, Goal::Readable, Scope::Quick).await;
         for (chunk, locations) in chunks.iter().zip(found.locations) {
             self.memory.set_on_disk(chunk.id, locations.is_readable());
             self.answered.borrow_mut().insert(chunk.id, Instant::now());

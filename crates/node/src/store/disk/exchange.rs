@@ -30,10 +30,6 @@ pub(super) trait Payload: Send + Sync + 'static {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>);
 
     fn reason(&self) -> Reason;
-
-    fn bytes(&self) -> u64 {
-        self.fragments().0.iter().map(|put| u64::from(put.stored.bytes)).sum()
-    }
 }
 
 /// The bytes of each fragment that was asked for, if its holder has it.

@@ -2,13 +2,14 @@
 
 use std::num::NonZeroU32;
 
-use tensorkeel_core::{Name, Namespace, SessionId, Stripe};
-use tensorkeel_protocol::disk::{Age, RecordKey};
+use tensorkeel_core::{ChunkId, Digest, Name, Namespace, SessionId, Stripe};
+use tensorkeel_protocol::disk::{Age, FragmentId, RecordKey};
 use tensorkeel_stored::{Unreadable, label as stored};
 
 pub(crate) enum Label {
-    /// On a record that is no fragment, it says only that marks are wanted of its stripe.
     Fragment(FragmentLabel),
+    /// A fragment that was there already has been written for a further stripe.
+    Alias(FragmentId, FragmentLabel),
     /// When records were last used. It is removed once it has been read.
     Ages(Vec<(RecordKey, Age)>),
     /// Format 9 wrote down which further sessions used a fragment. The marks say that.
@@ -29,12 +30,19 @@ impl Label {
     pub(crate) fn encode(&self, age: Age) -> Vec<u8> {
         let mut label = stored::Label { age_ns: age.0, ..Default::default() };
         match self {
-            Self::Fragment(FragmentLabel { stripe, namespace, position, witness, former_key: _ }) => {
+            Self::Fragment(fragment) | Self::Alias(_, fragment) => {
+                let FragmentLabel { stripe, namespace, position, witness, former_key: _ } = fragment;
+                let (alias_chunk, alias_fragment) = match self {
+                    Self::Alias(id, _) => (id.chunk.0.0.into(), u8::from(id.fragment).into()),
+                    _ => Default::default(),
+                };
                 label.fragment = Some(stored::Fragment {
                     stripe: stripe.0.get(),
                     namespace: namespace.to_string(),
                     position: *position,
                     record: witness.0,
+                    alias_chunk,
+                    alias_fragment,
                     ..Default::default()
                 });
             }
@@ -59,7 +67,16 @@ impl Label {
                 Name::new(&it.session).ok().map(|name| SessionId { name, namespace: namespace.clone() });
             let witness = session.as_ref().map_or(RecordKey(it.record), RecordKey::of);
             let former_key = session.map(|it| RecordKey(it.hash_key().0)).filter(|key| *key != witness);
-            Self::Fragment(FragmentLabel { stripe, namespace, position: it.position, witness, former_key })
+            let label = FragmentLabel { stripe, namespace, position: it.position, witness, former_key };
+            if it.alias_chunk.is_empty() {
+                Self::Fragment(label)
+            } else {
+                let chunk = ChunkId(Digest(it.alias_chunk.try_into().ok()?));
+                Self::Alias(
+                    FragmentId { chunk, fragment: u8::try_from(it.alias_fragment).ok()?.try_into().ok()? },
+                    label,
+                )
+            }
         } else if let Some(stored::Ages { sessions, ages_ns }) = label.ages {
             Self::Ages(sessions.into_iter().map(RecordKey).zip(ages_ns.into_iter().map(Age)).collect())
         } else {

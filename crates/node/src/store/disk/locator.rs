@@ -1,4 +1,4 @@
-//! Asks a stripe's members which fragments they have, and answers when they ask. [`Search`] decides.
+//! Asks a stripe's group which fragments they have, and answers when they ask. [`Search`] decides.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -8,16 +8,18 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, DriveGroup, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Claim, Fill, Goal, Holdings, Latecomers, Layout, Locations, Search, TICK, members, members_beyond,
+    Claim, Condition, Goal, Holdings, Latecomers, Locations, Search, TICK, layout_of,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::groups::Groups;
 use super::holder::Holder;
+use super::placer::Placer;
 use super::wire::{Count, MAX_ITEMS, Message, Touch};
 use crate::clock::Clock;
 use crate::directory::{Directory, News};
@@ -25,47 +27,35 @@ use crate::directory::{Directory, News};
 /// How often a search is repeated while it lacks the fragments of a member that has yet to start.
 const LATECOMER_POLL: Duration = Duration::from_millis(100);
 
-/// No search has this number.
-const PING: u64 = 0;
-
-/// Tells a search of answers, and with `None` of nodes that are gone.
-type Inbox = mpsc::UnboundedSender<(NodeId, Option<Holdings>)>;
+/// Tells a search of answers, each with the epoch that its sender knows, and with `None` of nodes that are gone.
+type Inbox = mpsc::UnboundedSender<(NodeId, Option<(u64, Holdings)>)>;
 
 /// This node's searches.
 pub(super) struct Locator {
     clock: Clock,
-    layout: Layout,
+    groups: Rc<Groups>,
     links: Rc<Links>,
     directory: Rc<Directory>,
     last_id: Cell<u64>,
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
-    /// Those that have answered a ping, with their drives open.
-    heard: RefCell<BTreeMap<NodeId, Pong>>,
 }
 
-/// Whom a search asks, and why.
+/// Why a search asks.
 #[derive(Clone, Copy)]
 pub(super) enum Scope<'a> {
-    /// Every member if need be, since a chunk that is not found is missed or given up.
-    Everywhere,
-    /// The same, to read the chunks. Every holder that is asked counts that as a use, also that of the parity.
+    /// A chunk that is not found is missed or given up, so it waits for holders that are still starting.
+    Patient,
+    /// The same, to read the chunks. Every holder that is asked counts that as a use, also those of the parity.
     Reading,
-    /// Every member, before a record is freed: see [`Search::excusing`].
+    /// A record is freed if nothing is found: see [`Search::excusing`].
     Remains { excused: &'a [NodeId], count: Count },
-    /// The stripe's members.
-    Near,
-    /// The same, and they keep what they have for this claim.
+    /// The answer is only a hint.
+    Quick,
+    /// The same, and the holders keep what they have for this claim.
     Claiming(Claim),
-    /// Those of them that are not `away`. `is_leaving` is for [`Count::Staying`].
-    Siblings { away: &'a [NodeId], is_leaving: bool },
-}
-
-/// The answer to a ping. See [`Message::Located`].
-pub(super) struct Pong {
-    pub(super) losses: u32,
-    pub(super) fill: Fill,
-    pub(super) stripes: Vec<Stripe>,
+    /// For the reconciler. Those that are `away` are not asked, and those that know another `epoch` count as unheard.
+    Survey { epoch: u64, away: &'a [NodeId] },
 }
 
 /// What has been found of some chunks.
@@ -83,7 +73,8 @@ pub(super) struct Found {
 impl Locator {
     pub(super) fn start(
         clock: Clock,
-        layout: Layout,
+        groups: Rc<Groups>,
+        placer: Rc<Placer>,
         links: Rc<Links>,
         directory: Rc<Directory>,
         holder: Arc<Holder>,
@@ -91,8 +82,8 @@ impl Locator {
         // A node that left a running cluster has handed its shards over, and saved none.
         let has_saved_shards = directory.machine().checkpoints().next().is_some();
         let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
-        let (last_id, searches, heard) = Default::default();
-        let this = Rc::new(Self { clock, layout, links, directory, last_id, searches, latecomers, heard });
+        let (last_id, searches) = Default::default();
+        let this = Rc::new(Self { clock, groups, links, directory, last_id, searches, latecomers });
         let locator = this.clone();
         this.directory.listen(move |news| {
             if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
@@ -101,34 +92,43 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate { search, chunks, count, touch } => {
+            Message::Locate { search, chunks, group: (stripe, known), count, touch } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
                 match touch {
                     Some(Touch::Read) => holder.change(|it| it.renew(clock.now(), chunks)),
                     Some(Touch::Claim(claim)) => holder.change(|it| it.claim(clock.now(), chunks, claim)),
                     None => {}
                 }
-                let holdings = holder.locate(chunks, count);
-                let fill = (search == PING).then(|| holder.fill()).flatten();
-                let stripes = fill
-                    .map(|_| holder.look(|it| it.stripes().take(MAX_ITEMS).collect()))
-                    .unwrap_or_default();
+                let (holdings, group) =
+                    (holder.locate(stripe, chunks, count), locator.groups.recorded(stripe));
+                let epoch = group.as_ref().map_or(0, |it| it.epoch);
+                let later = group.filter(|_| epoch > known).map(Rc::unwrap_or_clone);
                 locator.links.send(
                     from,
                     Channel::Fragments,
-                    &Message::Located { search, holdings, losses: holder.losses(), fill, stripes },
+                    &Message::Located { search, holdings, epoch, later: later.map(|it| (stripe, it)) },
                 );
             }
-            Message::Located { search, holdings, losses, fill, stripes } => {
-                if let Some(latecomers) =
-                    locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
-                {
-                    latecomers.heard(clock.now(), from.key);
+            Message::Located { search, holdings, epoch, later } => {
+                if !holdings.may_grow {
+                    locator.has_started(from);
                 }
-                if let Some(fill) = fill.filter(|_| !holdings.may_grow) {
-                    locator.heard.borrow_mut().insert(from, Pong { losses, fill, stripes });
+                later.into_iter().for_each(|(stripe, group)| locator.groups.learn(stripe, group));
+                locator
+                    .searches
+                    .borrow()
+                    .get(&search)
+                    .inspect(|it| _ = it.send((from, Some((epoch, holdings)))));
+            }
+            Message::Ping => locator.links.send(from, Channel::Fragments, &Message::Pong(holder.report())),
+            Message::Pong(report) => {
+                let is_open = report.condition != Condition::Opening;
+                if locator.groups.health.borrow_mut().heard(from, report) && is_open {
+                    locator.has_started(from);
+                    // Writes may have failed while it was away.
+                    placer.readmit(|it| it == from);
+                    locator.groups.changed.send_replace(());
                 }
-                locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
             Message::Renew(reads) => holder.change(|inventory| {
                 let now = clock.now();
@@ -157,10 +157,14 @@ impl Locator {
         let searches = parts.map(async |(stripe, indices): (_, &[usize])| {
             loop {
                 let chunks = indices.iter().map(|&index| chunks[index].id).collect();
-                let begun = self.clock.now();
-                let search = self.search(stripe, chunks, goal, scope).await;
-                let is_patient =
-                    goal == Goal::Readable && matches!(scope, Scope::Everywhere | Scope::Reading);
+                let (begun, group) = (self.clock.now(), self.groups.of(stripe));
+                let search = self.search(stripe, &group, chunks, goal, scope).await;
+                // Fragments may have moved to holders that were not asked.
+                if self.groups.epoch(stripe) > group.epoch && !search.has_found_all() && goal != Goal::Census
+                {
+                    continue;
+                }
+                let is_patient = goal == Goal::Readable && matches!(scope, Scope::Patient | Scope::Reading);
                 if !is_patient || !search.missing_members().any(|node| self.was_late(begun, node)) {
                     return (indices.to_vec(), search);
                 }
@@ -183,11 +187,12 @@ impl Locator {
         found
     }
 
-    /// Tells the members of each stripe how long ago chunks of it were read. Any of them may be standing in for another.
+    /// Tells the group of each stripe how long ago chunks of it were read.
     pub(super) fn renew(&self, reads: BTreeMap<Stripe, Vec<(ChunkId, Duration)>>) {
         let mut by_member = BTreeMap::<_, Vec<_>>::new();
         for (stripe, reads) in &reads {
-            for member in members(self.directory.machine().topology(), *stripe) {
+            let (group, topology) = (self.groups.of(*stripe), self.groups.topology());
+            for member in group.nodes().filter_map(|key| topology.member(key)) {
                 by_member.entry(member.id).or_default().extend_from_slice(reads);
             }
         }
@@ -200,41 +205,28 @@ impl Locator {
 
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let ping = Message::Locate { search: PING, chunks: Vec::new(), count: Count::All, touch: None };
-        self.links.send(node, Channel::Fragments, &ping);
+        self.links.send(node, Channel::Fragments, &Message::Ping);
     }
 
-    /// See [`Links::pulse`].
-    pub(super) fn pulse(&self, node: NodeId) -> u32 {
-        self.links.pulse(node)
-    }
-
-    /// Those that have answered a ping since the last call, with their drives open.
-    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, Pong> {
-        self.heard.take()
-    }
-
-    fn begin(&self, stripe: Stripe, chunks: usize, goal: Goal, scope: Scope) -> Search {
-        let directory = self.directory.machine();
-        let topology = directory.topology();
-        let mut nodes = Vec::from_iter(members(topology, stripe).iter().map(|it| it.id));
-        let layout = self.layout.among(topology, &nodes);
-        if let Scope::Siblings { away, .. } = scope {
-            nodes.retain(|node| !away.contains(node));
-        }
-        let is_drained =
-            |node: NodeId| topology.member(node.key).is_some_and(|it| it.draining && !it.stopping);
-        let search = Search::new(goal, layout, nodes, chunks)
-            .with_drained(is_drained)
-            .with_hosts(|node| topology.member(node.key).map(|it| &it.host));
+    fn begin(&self, group: &DriveGroup, chunks: usize, goal: Goal, scope: Scope) -> Search {
+        let nodes = Vec::from_iter(group.nodes().map(|key| self.groups.life(key)));
+        let mut search =
+            Search::new(goal, layout_of(group).unwrap_or_default(), nodes.iter().copied(), chunks);
+        let is_away = |node: &NodeId| matches!(scope, Scope::Survey { away, .. } if away.contains(node));
+        let topology = self.groups.topology();
+        nodes
+            .into_iter()
+            .filter(|it| topology.member(it.key).is_none() || is_away(it))
+            .for_each(|it| search.gone(it));
         match scope {
-            Scope::Everywhere | Scope::Reading => {
-                search.and_beyond(members_beyond(topology, stripe).map(|it| it.id))
-            }
-            Scope::Remains { excused, .. } => {
-                search.and_beyond(members_beyond(topology, stripe).map(|it| it.id)).excusing(excused)
-            }
+            Scope::Remains { excused, .. } => search.excusing(excused),
             _ => search,
+        }
+    }
+
+    fn has_started(&self, node: NodeId) {
+        if let Some(latecomers) = &mut *self.latecomers.borrow_mut() {
+            latecomers.heard(self.clock.now(), node.key);
         }
     }
 
@@ -242,22 +234,30 @@ impl Locator {
         self.latecomers.borrow().as_ref().is_some_and(|latecomers| latecomers.expects(begun, node.key))
     }
 
-    async fn search(&self, stripe: Stripe, chunks: Vec<ChunkId>, goal: Goal, scope: Scope<'_>) -> Search {
+    async fn search(
+        &self,
+        stripe: Stripe,
+        group: &DriveGroup,
+        chunks: Vec<ChunkId>,
+        goal: Goal,
+        scope: Scope<'_>,
+    ) -> Search {
         self.last_id.update(|id| id + 1);
         let (id, (inbox, mut news)) = (self.last_id.get(), mpsc::unbounded_channel());
         self.searches.borrow_mut().insert(id, inbox);
         let _close = Close(self, id);
-        let mut search = self.begin(stripe, chunks.len(), goal, scope);
+        let mut search = self.begin(group, chunks.len(), goal, scope);
         let (count, touch) = match scope {
-            Scope::Everywhere | Scope::Near => (Count::All, None),
+            Scope::Patient | Scope::Quick => (Count::All, None),
             Scope::Reading => (Count::All, Some(Touch::Read)),
             Scope::Remains { count, .. } => (count, None),
             Scope::Claiming(claim) => (Count::Working, Some(Touch::Claim(claim))),
-            Scope::Siblings { is_leaving: false, .. } => (Count::Working, None),
-            Scope::Siblings { is_leaving: true, .. } => (Count::Staying, None),
+            Scope::Survey { .. } => (Count::Working, None),
         };
-        let (question, mut next_tick) =
-            (Message::Locate { search: id, chunks, count, touch }, Instant::now() + TICK);
+        let (question, mut next_tick) = (
+            Message::Locate { search: id, chunks, group: (stripe, group.epoch), count, touch },
+            Instant::now() + TICK,
+        );
         loop {
             while let Some(member) = search.poll_question() {
                 self.links.send(member, Channel::Fragments, &question);
@@ -266,7 +266,10 @@ impl Locator {
                 return search;
             }
             match timeout_at(next_tick, news.recv()).await {
-                Ok(Some((from, Some(holdings)))) => search.answered(from, holdings),
+                Ok(Some((from, Some((known, _))))) if matches!(scope, Scope::Survey { epoch, .. } if epoch != known) => {
+                    search.gone(from)
+                }
+                Ok(Some((from, Some((_, holdings))))) => search.answered(from, holdings),
                 Ok(Some((from, None))) => search.gone(from),
                 Ok(None) | Err(_) => {
                     let is_deposed = |node| self.directory.machine().topology().is_deposed(node);

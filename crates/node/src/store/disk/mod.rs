@@ -4,17 +4,18 @@
 //! | as | a node has | which |
 //! |---|---|---|
 //! | a writer | `writer`, `states`, `backfill`, `audit` | write what is appended here or what others have left unwritten, and see that it is there before memory evicts it |
-//! | a holder | `holder`, `marks`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
+//! | a holder | `holder`, `marks`, `planning`, `reconciler` | keep fragments while they are listed, keep their groups' records right, and make the fragments match those |
 //! | a shard's owner | `listings` | tells holders what is listed |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
-//! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
-//! that moves them. Drives and streams are used only on blocking threads.
+//! They share `encoding`, the `groups` that say where fragments belong, the `locator` that finds them, and the `placer` and
+//! `exchange` that move them. Drives and streams are used only on blocking threads.
 
 mod audit;
 mod backfill;
 mod encoding;
 mod exchange;
+mod groups;
 mod holder;
 pub(crate) mod label;
 mod listings;
@@ -23,24 +24,25 @@ mod manifests;
 mod marks;
 mod parity;
 mod placer;
+mod planning;
 mod reader;
+mod reconciler;
 mod renewals;
-mod repair;
-mod rounds;
 mod states;
 mod wire;
 mod writer;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{
-    BlockInfo, ChunkId, ChunkRef, ClusterId, Namespace, NodeId, SessionId, Slot, Stamp, Stripe,
+    BlockInfo, ChunkId, ChunkRef, ClusterId, DriveGroup, Namespace, NodeId, SessionId, Slot, Stamp, Stripe,
 };
 use tensorkeel_disk::{Drives, Options};
 use tensorkeel_protocol::disk::{Claim, Goal, Inventory, Locations, RecordKey, Reference, stripe_of};
@@ -52,14 +54,15 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use self::audit::Audit;
 use self::backfill::Backfill;
 use self::exchange::Exchange;
+use self::groups::Groups;
 use self::holder::Holder;
 use self::locator::{Locator, Scope};
 use self::marks::Marks;
 use self::placer::Placer;
+use self::planning::Planning;
 use self::reader::Reader;
+use self::reconciler::{Progress, Reconciler};
 use self::renewals::Renewals;
-use self::repair::{Handover, Repair};
-use self::rounds::Rounds;
 use self::states::States;
 use self::wire::Count;
 use self::writer::Writer;
@@ -79,8 +82,8 @@ const CLOSE_TIME: Duration = Duration::from_secs(2);
 
 /// This node's part in the disk tier.
 pub(crate) struct Disks {
-    /// `None` if it has no drives, in which case it writes nothing.
-    stripe: Option<Stripe>,
+    /// Otherwise it writes nothing.
+    has_drives: bool,
     /// Whether a chunk is meant to outlast a host.
     has_parity: bool,
     /// A quota of memory allows this many times as much on the drives.
@@ -94,14 +97,15 @@ pub(crate) struct Disks {
     states: Rc<States>,
     reader: Rc<Reader>,
     renewals: Rc<Renewals>,
-    handover: Rc<Handover>,
-    rounds: OnceCell<Rc<Rounds>>,
+    groups: Rc<Groups>,
+    placer: Rc<Placer>,
+    progress: Rc<Progress>,
 }
 
 impl Disks {
     pub(super) fn start(
         config: &Config,
-        cluster: ClusterId,
+        (cluster, catalog): (ClusterId, &Catalog),
         clock: Clock,
         transport: &Transport,
         directory: Rc<Directory>,
@@ -109,7 +113,7 @@ impl Disks {
         promises: Rc<Promises>,
     ) -> io::Result<Rc<Self>> {
         let (Transport { links, streams }, own, layout) =
-            (transport.clone(), config.cache_disk.as_ref(), config.cache_stripe);
+            (transport.clone(), config.cache_disk.as_ref(), config.cache_stripe.unwrap_or_default());
         let me = links.id();
         let owner = (u128::from(cluster.0) << u64::BITS | u128::from(me.key.0)).to_le_bytes();
         let options = own.map(|own| Options {
@@ -120,18 +124,27 @@ impl Disks {
         });
         let holder = Holder::start(clock, options)?;
         let exchange = Exchange::start(me, holder.clone(), streams);
-        let locator = Locator::start(clock, layout, links.clone(), directory.clone(), holder.clone());
+        let groups =
+            Groups::new(me, clock, config.cache_stripe, config.upkeep.repair_after, directory.clone());
+        let placer = Placer::new(exchange.clone(), links.clone(), groups.clone());
+        let locator = Locator::start(
+            clock,
+            groups.clone(),
+            placer.clone(),
+            links.clone(),
+            directory.clone(),
+            holder.clone(),
+        );
         let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
-        let mark_calls = listings::serve(clock, links.clone(), directory.clone());
-        let placer = Placer::new(exchange.clone(), links, directory.clone(), locator.clone());
+        let mark_calls = listings::serve(clock, links, directory.clone());
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
-        let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());
+        let writer = Writer::start(clock, layout, budget, memory.clone(), groups.clone(), placer.clone());
         Audit::start(memory.clone(), locator.clone());
         let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
         let states = States::start(memory.clone(), writer.clone());
         let backfill = Backfill::start(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
-            stripe: own.map(|_| stripe_of(me.key)),
+            has_drives: own.is_some(),
             has_parity: layout.has_parity(),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             is_closing: Cell::new(false),
@@ -143,37 +156,43 @@ impl Disks {
             states,
             reader,
             renewals,
-            handover: Rc::default(),
-            rounds: OnceCell::new(),
+            groups: groups.clone(),
+            placer: placer.clone(),
+            progress: Rc::default(),
         });
         if own.is_some() {
-            let marks = Marks::start(me, clock, directory.clone(), holder.clone(), mark_calls);
-            let grace = config.upkeep.repair_after;
-            let rounds = Rounds::start(
-                clock,
-                layout,
-                grace,
-                directory.clone(),
-                holder.clone(),
-                locator.clone(),
-                placer.clone(),
-            );
-            this.rounds.get_or_init(|| rounds.clone());
-            let handover = this.handover.clone();
-            let repair =
-                Repair { me, layout, directory, holder, exchange, locator, placer, marks, rounds, handover };
-            spawn_local(repair.run());
+            let marks = Marks::start(me, clock, directory, holder.clone(), mark_calls);
+            let planning = Planning {
+                catalog: catalog.clone(),
+                groups: groups.clone(),
+                holder: holder.clone(),
+                locator: locator.clone(),
+            };
+            spawn_local(planning.run());
+            let progress = this.progress.clone();
+            spawn_local(Reconciler { groups, holder, exchange, locator, placer, marks, progress }.run());
             spawn_local(this.clone().shrink());
             spawn_local(this.clone().run_upkeep());
         }
         Ok(this)
     }
 
-    /// The stripe for chunks of `bytes` in all that are about to be appended, if they are to be written.
+    /// The stripe for chunks of `bytes` in all that are about to be appended after one of `last`, if they are to be written.
     ///
     /// `follows_disk` is as for [`WriteBudget::admit`](tensorkeel_protocol::disk::WriteBudget::admit).
-    pub(crate) fn choose_stripe(&self, bytes: u64, follows_disk: Option<bool>) -> Option<Stripe> {
-        self.stripe.filter(|_| bytes > 0 && self.writer.admit(bytes, follows_disk))
+    pub(crate) fn choose_stripe(
+        &self,
+        bytes: u64,
+        follows_disk: Option<bool>,
+        last: Option<Stripe>,
+    ) -> Option<Stripe> {
+        (self.has_drives && bytes > 0 && self.writer.admit(bytes, follows_disk))
+            .then(|| self.groups.choose(last, &|it| self.placer.is_usable(it)))
+    }
+
+    /// The metadata store has told of these groups.
+    pub(crate) fn learn_groups(&self, groups: BTreeMap<Stripe, DriveGroup>) {
+        groups.into_iter().for_each(|(stripe, group)| self.groups.learn(stripe, group));
     }
 
     /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.
@@ -265,19 +284,19 @@ impl Disks {
 
     /// The blocks of each of `chunks` that could be read now.
     pub(crate) async fn describe(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let found = self.locator.find(chunks, Goal::Readable, Scope::Everywhere).await;
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Patient).await;
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
-    /// The same for a hint, which is not worth asking more than their stripes' members.
+    /// The same for a hint, which is not worth waiting for holders that are starting.
     pub(super) async fn describe_near(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let found = self.locator.find(chunks, Goal::Readable, Scope::Near).await;
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Quick).await;
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
     /// Whether any of `chunks` could be read, now or once a member is back.
     pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
-        !self.locator.find(chunks, Goal::Readable, Scope::Everywhere).await.is_all_lost
+        !self.locator.find(chunks, Goal::Readable, Scope::Patient).await.is_all_lost
     }
 
     /// The same, before a record is freed for having none. A member that is away may have some, unless it is `excused`.
@@ -305,15 +324,15 @@ impl Disks {
         self.holder.change(Inventory::take_evicted)
     }
 
-    /// Those of `chunks` that their stripes' members could not restore now, or that have no stripe.
+    /// Those of `chunks` that their groups could not restore now, or that have no stripe.
     pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkRef> {
-        let found = self.locator.find(chunks, Goal::Readable, Scope::Near).await.locations;
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Quick).await.locations;
         chunks.iter().zip(found).filter(|(_, it)| !it.is_readable()).map(|(chunk, _)| *chunk).collect()
     }
 
     /// Who holds what of each of `chunks`.
     pub(crate) async fn locate(&self, chunks: &[ChunkRef]) -> Vec<Locations> {
-        self.locator.find(chunks, Goal::Whole, Scope::Everywhere).await.locations
+        self.locator.find(chunks, Goal::Whole, Scope::Patient).await.locations
     }
 
     /// Each is a share of memory, and allows the same share of the drives.
@@ -349,6 +368,11 @@ impl Disks {
         self.holder.is_open()
     }
 
+    /// The same, and its own group has been recorded.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.is_open() && (!self.has_drives || self.groups.recorded(stripe_of(self.groups.me.key)).is_some())
+    }
+
     /// Whether this node was given no drives, or none of them can be opened or works.
     pub(crate) fn is_driveless(&self) -> bool {
         self.holder.is_open() && self.holder.drives().is_none_or(Drives::have_all_failed)
@@ -366,12 +390,12 @@ impl Disks {
 
     /// Until it is undone, this node's drain makes the others evict, and gives up what none of them could ever take.
     pub(crate) fn accept_evictions(&self) {
-        self.handover.accepts_evictions.set(true);
+        self.progress.accepts_evictions.set(true);
     }
 
     /// Why this node's drain cannot hand over its fragments.
     pub(crate) fn obstacle(&self) -> Option<&'static str> {
-        self.handover.obstacle.get()
+        self.progress.obstacle.get()
     }
 
     /// All that has been written to this node's drives, and read from them.
@@ -397,30 +421,18 @@ impl Disks {
 
     /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.
     pub(crate) async fn caught_up(&self) {
-        let Some(rounds) = self.rounds.get() else { return };
-        let deadline = Instant::now() + FLUSH_TIME;
-        if rounds.expects_drives() {
-            // That member may yet refuse what is being flushed.
-            drop(timeout_at(deadline, self.writer.settled()).await);
-        }
-        // What an earlier life owes shows only on its drives.
-        while self.has_parity && !self.holder.is_open() && Instant::now() < deadline {
-            sleep(FLUSH_POLL).await;
-        }
-        if !(self.writer.has_left_out_parity() || self.has_parity && self.holder.may_owe_copies()) {
-            return;
-        }
-        let may_wait = || !self.handover.is_under_way.get() && Instant::now() < deadline;
-        let began = Instant::now();
-        while (rounds.expects_drives() || rounds.may_have_returned(began)) && may_wait() {
-            sleep(FLUSH_POLL).await;
-        }
-        // A round sees only what has been written.
-        drop(timeout_at(deadline, self.writer.settled()).await);
-        // Earlier rounds may have ended while the other holder could take nothing.
-        rounds.demand(self.holder.look(|inventory| inventory.stripes().collect()));
-        while rounds.is_behind() && may_wait() {
-            sleep(FLUSH_POLL).await;
+        let catch_up = async {
+            // What an earlier life owes shows only on its drives, and a pass sees only what has been written.
+            while !self.holder.is_open() {
+                sleep(FLUSH_POLL).await;
+            }
+            self.writer.settled().await;
+            // A holder that failed a write may well take one now.
+            self.placer.readmit(|_| true);
+            self.progress.catch_up(&self.groups, &self.holder).await;
+        };
+        if self.has_drives && self.has_parity {
+            drop(timeout(FLUSH_TIME, catch_up).await);
         }
     }
 

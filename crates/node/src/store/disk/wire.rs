@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, Stripe};
-use tensorkeel_protocol::disk::{Claim, Fill, FragmentId, Holdings, Stored};
+use tensorkeel_core::{ChunkId, DriveGroup, Stripe};
+use tensorkeel_protocol::disk::{Claim, FragmentId, Holdings, Report, Stored};
 use tensorkeel_transport::Urgency;
 
 /// The most chunks or fragments that one message names.
@@ -19,6 +19,8 @@ pub(super) enum Message {
     Locate {
         search: u64,
         chunks: Vec<ChunkId>,
+        /// Theirs, and the epoch of its group as the asker knows that.
+        group: (Stripe, u64),
         count: Count,
         /// What the question means for the chunks, if anything.
         touch: Option<Touch>,
@@ -26,15 +28,15 @@ pub(super) enum Message {
     Located {
         search: u64,
         holdings: Holdings,
-        /// Changes when fragments of the holder have become unreadable, or readable again.
-        losses: u32,
-        /// Only for a ping, and once the drives have been opened.
-        fill: Option<Fill>,
-        /// Only for a ping: those of which it has fragments.
-        stripes: Vec<Stripe>,
+        /// That of the group, as the holder knows it.
+        epoch: u64,
+        /// The group, if that is later than the asker's. So a reader needs no metadata store to follow fragments.
+        later: Option<(Stripe, DriveGroup)>,
     },
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),
+    Ping,
+    Pong(Report),
 }
 
 /// Which of a holder's fragments count in an answer.
@@ -42,10 +44,8 @@ pub(super) enum Message {
 pub(super) enum Count {
     /// Even those on a drive that hangs, so that their chunks are not taken for lost.
     All,
-    /// Not those, since they are to be made again.
+    /// Not those, nor any that are there only for other stripes, since both are to be written again.
     Working,
-    /// Nor those that it cannot read or is about to erase, since the asker is about to erase its own.
-    Staying,
     /// All but those of chunks that several records list, of which one has been used within this time.
     UnlessUsed(Duration),
 }
@@ -73,27 +73,12 @@ pub(super) enum Request {
 /// Why fragments are written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Reason {
-    /// They are new, or were lost with a member. Others are evicted for them if need be.
+    /// They are new, or the operator has allowed a drain to evict. Others are evicted for them if need be.
     New,
-    /// They are new, and a stand-in is tried before anything is evicted for them.
-    Offer,
-    /// They are new, and the member for which they were meant would have to evict. Or they were lost, and a host with room is sought.
-    Overflow,
-    /// Their holder is being drained.
-    Handover,
-    /// The same, and the operator has accepted evictions.
-    ForcedHandover,
-    /// They only improve on what there is.
-    Upkeep,
-    /// The same, and they begin a narrower form of a chunk for which half of the drives, and of a quota, must stay free.
-    Precaution,
-}
-
-impl Reason {
-    /// Whether their giver erases them next.
-    pub(super) fn is_handover(self) -> bool {
-        matches!(self, Self::Handover | Self::ForcedHandover)
-    }
+    /// Their chunk has lost parity. Others are evicted for them, unless they are as idle as what was evicted last.
+    Repair,
+    /// Their chunk can do without them, so nothing is evicted.
+    Move,
 }
 
 /// A fragment to keep.
@@ -109,16 +94,10 @@ pub(super) type Receipt = Result<(), Refusal>;
 /// Why it is not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Refusal {
-    /// The node has no drives, and will have none in this life.
-    NoDisk,
-    /// Its drives are full of what is pinned, are failing or are far behind, or it does not answer.
+    /// It has no drives, or they are full of what is pinned, are failing or are far behind, or it does not answer.
     Unable,
-    /// It would soon have to evict, which their [`Reason`] does not allow.
+    /// It would soon have to evict, which their [`Reason`] does not allow, or they could never fit.
     NoRoom,
     /// The same, for the quota of their namespace. It may have room for others.
     OverQuota,
-    /// It is handed one that it has, and is about to erase or cannot read.
-    InDoubt,
-    /// It has too little room for a [`Reason::Precaution`], which says nothing about other writes.
-    NoSpareRoom,
 }

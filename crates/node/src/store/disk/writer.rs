@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp, Stripe};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::disk::{
-    Claim, Fragment, FragmentId, Layout, Queued, RecordKey, Reference, Stored, WriteBudget, WriteQueue,
+    Claim, Fragment, FragmentId, Layout, Place, Queued, RecordKey, Reference, STRAGGLER_TIME, Stored,
+    WriteBudget, WriteQueue, places_for_write,
 };
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_transport::Urgency;
@@ -23,8 +24,9 @@ use tracing::warn;
 
 use super::encoding::Encoded;
 use super::exchange::Payload;
+use super::groups::Groups;
 use super::placer::Placer;
-use super::wire::{Put, Reason, Refusal};
+use super::wire::{Put, Reason};
 use crate::clock::Clock;
 use crate::store::blocking::spawn_blocking;
 use crate::store::{Cached, Memory};
@@ -41,12 +43,12 @@ pub(super) struct Writer {
     clock: Clock,
     layout: Layout,
     memory: Rc<Memory>,
+    groups: Rc<Groups>,
     placer: Rc<Placer>,
     budget: Option<RefCell<WriteBudget>>,
     queue: RefCell<WriteQueue<Unwritten>>,
     queued: Rc<Counts>,
     is_flushing: Cell<bool>,
-    has_left_out_parity: Cell<bool>,
     /// The next batch may be due sooner than it was.
     changed: Notify,
     has_progressed: Notify,
@@ -94,6 +96,7 @@ impl Writer {
         layout: Layout,
         budget_bytes_per_s: Option<u64>,
         memory: Rc<Memory>,
+        groups: Rc<Groups>,
         placer: Rc<Placer>,
     ) -> Rc<Self> {
         let budget = budget_bytes_per_s.map(|rate| RefCell::new(WriteBudget::new(clock.now(), rate)));
@@ -103,12 +106,12 @@ impl Writer {
             clock,
             layout,
             memory,
+            groups,
             placer,
             budget,
             queue,
             queued,
             is_flushing,
-            has_left_out_parity: Cell::new(false),
             changed,
             has_progressed,
             unwritten_bytes,
@@ -217,11 +220,6 @@ impl Writer {
         self.is_flushing.get()
     }
 
-    /// Whether it has ever begun to write a batch that the loss of one host would make unreadable, for want of holders.
-    pub(super) fn has_left_out_parity(&self) -> bool {
-        self.has_left_out_parity.get()
-    }
-
     pub(super) fn queued_chunks(&self) -> usize {
         self.queued.borrow().len()
     }
@@ -263,9 +261,10 @@ impl Writer {
             |it: &Queued<Unwritten>| Some((it.bytes.cached.get()?, it.chunk, it.reference.clone()));
         let (batch, references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
         let batch = self.without_rotten(batch).await;
+        let mut takers = Vec::new();
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {
-                let outcome = self.attempt(stripe, &batch).await;
+                let outcome = self.attempt(stripe, &batch, &mut takers).await;
                 if outcome != Outcome::Unreadable {
                     unwritten = bytes - batch.iter().map(|(_, chunk, _)| size(chunk)).sum::<u64>();
                 }
@@ -277,7 +276,8 @@ impl Writer {
         if unwritten == bytes {
             references.iter().for_each(|it| self.memory.set_on_disk(it.chunk.id, false));
         }
-        let is_exposed = unwritten == bytes || stripe.is_some_and(|it| !self.placer.has_other_holders(it));
+        let is_exposed = unwritten == bytes
+            || self.layout.has_parity() && takers.iter().all(|(node, _)| *node == self.groups.me);
         if let Some(hear) = self.exposed.get().filter(|_| is_exposed) {
             references.iter().for_each(|it| hear(&it.reference.session, size(&it.chunk)));
         }
@@ -304,22 +304,20 @@ impl Writer {
         batch
     }
 
-    async fn attempt(&self, stripe: Stripe, batch: &[(Chunk, ChunkRef, Reference)]) -> Outcome {
-        let mut holders = self.placer.candidates(stripe, &[]);
-        if holders.is_empty() {
-            holders.extend(self.placer.last_resort(stripe));
-        }
-        if holders.is_empty() {
-            return Outcome::Unreadable;
-        }
-        let layout = self.placer.fit(self.layout, &holders);
-        let narrower = || self.placer.fit(self.layout, &self.placer.candidates(stripe, &[]));
-        // A stop may begin before this write has ended.
-        let note = |has_parity: bool| {
-            self.has_left_out_parity.update(|has| has || self.layout.has_parity() && !has_parity);
+    /// It leaves out what has been `taken` already, and adds to that.
+    async fn attempt(
+        &self,
+        stripe: Stripe,
+        batch: &[(Chunk, ChunkRef, Reference)],
+        taken: &mut Vec<Place>,
+    ) -> Outcome {
+        let choose = || {
+            let (group, topology) = (self.groups.of(stripe), self.groups.topology());
+            let straggler = self.groups.straggler(&group);
+            places_for_write(&topology, &group, |it| self.placer.is_usable(it) && Some(it) != straggler)
+                .or_else(|| places_for_write(&topology, &group, |it| !self.placer.is_excluded(it)))
         };
-        note(layout.has_parity());
-        let is_exposed = layout.parity() < self.layout.parity() && self.placer.backs_off();
+        let Some((layout, places)) = choose() else { return Outcome::Unreadable };
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let chunks = batch.to_vec();
         let Ok(batch) =
@@ -332,39 +330,25 @@ impl Writer {
         let are_pinned = Arc::<[_]>::from_iter(
             batch.iter().map(|(_, chunk, _)| self.memory.is_of_pinned_session(chunk.id)),
         );
-        let substitutes = holders.split_off(layout.fragments().len()).len();
-        let chosen = RefCell::new(holders);
-        let writes = layout.fragments().map(async |fragment| {
-            let part = BatchPart {
-                batch: batch.clone(),
-                are_pinned: are_pinned.clone(),
-                stripe,
-                fragment,
-                reason: Reason::New,
-            };
-            for _ in 0..=substitutes {
-                if self.place(&part, &chosen, urgency).await {
-                    return true;
-                }
-                // Whoever has failed is no candidate for a while, and leaves its rack free.
-                let candidates = self.placer.candidates(stripe, &siblings(&chosen, fragment));
-                let Some(&substitute) = candidates.first() else { break };
-                chosen.borrow_mut()[fragment.index()] = substitute;
-            }
-            note(narrower().has_parity());
-            false
+        let writes = places.iter().filter(|it| !taken.contains(it)).map(async |&(holder, fragment)| {
+            let (batch, are_pinned) = (batch.clone(), are_pinned.clone());
+            let part = BatchPart { batch, are_pinned, stripe, fragment, reason: Reason::New };
+            self.placer.give(Arc::new(part), holder, urgency).await.map(|()| (holder, fragment))
         });
-        let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
-        if refused > layout.parity() {
+        let (began, receipts) = (Instant::now(), join_all(writes).await);
+        if began.elapsed() >= STRAGGLER_TIME {
+            // A session may keep to a group that this node does not ping yet.
+            places.iter().for_each(|(node, _)| _ = self.groups.standing_of(node.key));
+        }
+        taken.extend(receipts.into_iter().flatten());
+        let count = places.iter().filter(|it| taken.contains(it)).count();
+        if count < layout.data() {
             return Outcome::Unreadable;
         }
         // Repair comes too late if the next host stops as soon as the absent one is back. A flush has no time for this.
-        if refused > 0 && !self.is_flushing() && narrower().has_parity() {
+        let has_parity = |(layout, places): (Layout, Vec<Place>)| places.len() > layout.data();
+        if count == layout.data() && !self.is_flushing() && choose().is_some_and(has_parity) {
             return Outcome::Exposed;
-        }
-        note(refused == 0);
-        if is_exposed || refused > 0 {
-            self.placer.note_exposed(stripe);
         }
         if let Some(budget) = &self.budget {
             let bytes: u64 = batch.iter().map(|(_, chunk, _)| u64::from(chunk.bytes)).sum();
@@ -374,33 +358,6 @@ impl Writer {
                 .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }
         Outcome::Written
-    }
-
-    /// Gives `part` to the holder that is `chosen` for it, or to a stand-in with room if the holder would have to evict.
-    async fn place(&self, part: &BatchPart, chosen: &RefCell<Vec<NodeId>>, urgency: Urgency) -> bool {
-        let (holder, bytes) = (chosen.borrow()[part.fragment.index()], part.bytes());
-        let give = |to, reason| self.placer.give(Arc::new(BatchPart { reason, ..part.clone() }), to, urgency);
-        let stand_in = |tried: &[NodeId]| {
-            let all = self.placer.stand_ins(part.stripe, holder, &siblings(chosen, part.fragment));
-            all.into_iter().find(|it| !tried.contains(it) && !self.placer.is_full(*it, bytes))
-        };
-        let mut tried = Vec::new();
-        if stand_in(&tried).is_some() {
-            match give(holder, Reason::Offer).await {
-                Err(Refusal::NoRoom) => {}
-                receipt => return receipt.is_ok(),
-            }
-        }
-        while let Some(stand_in) = stand_in(&tried) {
-            // The holder stays chosen too, since it may yet have to take the fragment.
-            chosen.borrow_mut().push(stand_in);
-            if give(stand_in, Reason::Overflow).await.is_ok() {
-                return true;
-            }
-            chosen.borrow_mut().retain(|it| *it != stand_in);
-            tried.push(stand_in);
-        }
-        give(holder, Reason::New).await.is_ok()
     }
 }
 
@@ -413,13 +370,6 @@ async fn pass_over<T: Send + 'static>(
         ..=MAX_INLINE_BYTES => Ok(job()),
         _ => spawn_blocking(job).await,
     }
-}
-
-/// `chosen` has the holder of each fragment in their order, and then the stand-ins. This leaves out that of `fragment`.
-fn siblings(chosen: &RefCell<Vec<NodeId>>, fragment: Fragment) -> Vec<NodeId> {
-    let mut siblings = chosen.borrow().clone();
-    siblings.remove(fragment.index());
-    siblings
 }
 
 impl Drop for Unwritten {

@@ -32,10 +32,11 @@ pub struct Inventory {
     claimants: Claimants,
     /// Each with the size of its fragments. An empty place is used again.
     namespaces: Vec<(Namespace, u64)>,
-    /// How many fragments there are of each stripe.
-    stripes: BTreeMap<Stripe, u32>,
-    /// Those with which records list chunks that were here already for another stripe.
-    aliases: BTreeSet<Stripe>,
+    stripes: BTreeMap<Stripe, Tally>,
+    /// The further stripes of fragments. Equal chunks that two hosts have appended may meet on one holder.
+    aliases: BTreeMap<FragmentId, Vec<Stripe>>,
+    /// The latest use of anything that has been evicted for room, or for the quota of a namespace.
+    horizons: BTreeMap<Option<Namespace>, Age>,
     /// When an earlier life has seen records in use that have no mark yet.
     recalled: BTreeMap<RecordKey, Age>,
     /// The age at which this life began. No earlier one has written down a later.
@@ -44,8 +45,20 @@ pub struct Inventory {
     found_at: Option<Time>,
     freed_at: Time,
     released: Vec<FragmentId>,
+    released_aliases: Vec<(FragmentId, Stripe)>,
     evicted: BTreeSet<Slot>,
     revived: BTreeSet<Stripe>,
+}
+
+/// What a holder has of one stripe.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many fragments.
+    pub fragments: u32,
+    /// How many of them restore their chunks alone.
+    pub whole_copies: u32,
+    /// Of their chunks and layouts. The holders of a group that needs no repair all have the same.
+    checksum: u64,
 }
 
 /// A holder's own time in nanoseconds, which goes on from one of its lives to the next. It orders uses across restarts.
@@ -218,15 +231,22 @@ impl Inventory {
         *used = age.max(*used);
     }
 
-    /// Whether `stored` is here for another stripe than its own, and that of `stored` has no [alias](Self::alias) yet.
-    pub fn needs_alias(&self, stored: &Stored) -> bool {
-        self.fragments.get(&stored.id).is_some_and(|held| held.stripe != stored.stripe)
-            && !self.aliases.contains(&stored.stripe)
+    /// Whether a fragment is here for `stripe`.
+    pub fn has_for(&self, id: FragmentId, stripe: Stripe) -> bool {
+        self.stripes_of(id).any(|it| it == stripe)
     }
 
-    /// Marks are wanted of `stripe` from now on, even while no fragment is counted for it.
-    pub fn alias(&mut self, stripe: Stripe) {
-        self.aliases.insert(stripe);
+    /// Whether `stored` is here, but only for other stripes than its own.
+    pub fn needs_alias(&self, stored: &Stored) -> bool {
+        self.has(stored.id) && !self.has_for(stored.id, stored.stripe)
+    }
+
+    /// If a fragment is here, it belongs to `stripe` too.
+    pub fn alias(&mut self, id: FragmentId, stripe: Stripe) {
+        if self.has(id) && !self.has_for(id, stripe) {
+            self.aliases.entry(id).or_default().push(stripe);
+            self.count(id, stripe, 1);
+        }
     }
 
     /// When each record was last used, or its tail read.
@@ -288,6 +308,11 @@ impl Inventory {
         self.stripes.keys().copied()
     }
 
+    /// What there is of each.
+    pub fn tallies(&self) -> &BTreeMap<Stripe, Tally> {
+        &self.stripes
+    }
+
     /// The size of the fragments of `namespace`.
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
         self.namespaces.iter().find(|(it, _)| it == namespace).map_or(0, |(_, bytes)| *bytes)
@@ -339,7 +364,7 @@ impl Inventory {
         (!chunks.is_empty()).then_some(Witness(Grounds::Chunks(chunks)))
     }
 
-    /// The fragments that are kept for `witness`, each with a record that lists it. None is about to be erased.
+    /// The fragments that are kept for `witness`, once for each stripe and with a record that lists it. None is about to be erased.
     pub fn kept_for(&self, Witness(grounds): &Witness) -> Vec<(Stored, RecordKey)> {
         let chunks: Vec<_> = match grounds {
             Grounds::Record(key) => {
@@ -357,7 +382,10 @@ impl Inventory {
         };
         let fragments =
             |(chunk, key)| self.of_fingerprint(chunk).map(move |(id, it)| (self.stored(*id, it), key));
-        chunks.into_iter().flat_map(fragments).collect()
+        let for_each_stripe = |(stored, key): (Stored, _)| {
+            self.stripes_of(stored.id).map(move |stripe| (Stored { stripe, ..stored.clone() }, key))
+        };
+        chunks.into_iter().flat_map(fragments).flat_map(for_each_stripe).collect()
     }
 
     /// What to tell a holder that is given a fragment of `chunk`, so that it keeps its place in the order of eviction.
@@ -369,13 +397,32 @@ impl Inventory {
         Claim { record, is_pinned: self.is_pinned(chunk.into()), idle }
     }
 
-    /// Releases a fragment that is rotten, or that another holder has taken over. Returns its size.
-    pub fn remove(&mut self, id: FragmentId) -> u64 {
-        let Some(held) = self.fragments.remove(&id) else { return 0 };
-        self.stripes.entry(held.stripe).and_modify(|count| *count -= 1);
-        if self.stripes[&held.stripe] == 0 {
-            self.stripes.remove(&held.stripe);
+    /// `stripe` no longer needs a fragment here. It is released unless another stripe does.
+    pub fn remove_from(&mut self, id: FragmentId, stripe: Stripe) {
+        if !self.has_for(id, stripe) {
+            return;
         }
+        let mut others = Vec::from_iter(self.stripes_of(id).filter(|it| *it != stripe));
+        let Some(first) = others.pop() else {
+            self.remove(id);
+            return;
+        };
+        self.fragments.entry(id).and_modify(|held| held.stripe = first);
+        // Even an empty entry stays, since the stripe that is left may have a note on the drives.
+        self.aliases.insert(id, others);
+        self.count(id, stripe, -1);
+        self.released_aliases.push((id, stripe));
+    }
+
+    /// Releases a fragment, for all its stripes. Returns its size.
+    pub fn remove(&mut self, id: FragmentId) -> u64 {
+        let has_had_aliases = self.aliases.contains_key(&id);
+        for stripe in Vec::from_iter(self.stripes_of(id)) {
+            self.count(id, stripe, -1);
+            self.released_aliases.extend(has_had_aliases.then_some((id, stripe)));
+        }
+        self.aliases.remove(&id);
+        let Some(held) = self.fragments.remove(&id) else { return 0 };
         self.namespaces[held.namespace as usize].1 -= u64::from(held.bytes);
         if self.of_fingerprint(id.chunk.into()).next().is_none() {
             self.doubts.remove(&id.chunk.into());
@@ -385,9 +432,19 @@ impl Inventory {
         held.bytes.into()
     }
 
+    /// Releases every fragment.
+    pub fn clear(&mut self) {
+        Vec::from_iter(self.fragments.keys().copied()).into_iter().for_each(|id| _ = self.remove(id));
+    }
+
     /// What should be erased. It gives each once.
     pub fn take_released(&mut self) -> Vec<FragmentId> {
         std::mem::take(&mut self.released)
+    }
+
+    /// The same for what says that a fragment belongs to a further stripe.
+    pub fn take_released_aliases(&mut self) -> Vec<(FragmentId, Stripe)> {
+        std::mem::take(&mut self.released_aliases)
     }
 
     /// The slots of the records of which something has been evicted. It gives each once.
@@ -406,12 +463,6 @@ impl Inventory {
             let stripes = Vec::from_iter(self.of_fingerprint(chunk).map(|(_, held)| held.stripe));
             self.revived.extend(stripes);
         }
-    }
-
-    /// Those of which marks are wanted, sorted.
-    pub(super) fn listed_stripes(&self) -> Vec<Stripe> {
-        let aliases = self.aliases.iter().copied().filter(|_| !self.fragments.is_empty());
-        Vec::from_iter(BTreeSet::from_iter(self.stripes().chain(aliases)))
     }
 
     /// That of each mark, with the number of its chunks.
@@ -518,8 +569,7 @@ impl Inventory {
     fn insert(&mut self, &Stored { id, stripe, bytes, ref namespace, position }: &Stored, used: Age) {
         if let Some(held) = self.fragments.get_mut(&id) {
             held.used = held.used.max(used);
-            self.aliases.extend((held.stripe != stripe).then_some(stripe));
-            return;
+            return self.alias(id, stripe);
         }
         let place = |is_it: &dyn Fn(&(Namespace, u64)) -> bool| self.namespaces.iter().position(is_it);
         let place = place(&|(it, _)| it == namespace).or_else(|| place(&|(_, bytes)| *bytes == 0));
@@ -530,8 +580,25 @@ impl Inventory {
             Some(old) => *old = entry,
             None => self.namespaces.push(entry),
         }
-        *self.stripes.entry(stripe).or_default() += 1;
+        self.count(id, stripe, 1);
         self.fragments.insert(id, Held { stripe, bytes, position, namespace: place as u32, used });
+    }
+
+    /// `change` is one more or one fewer.
+    fn count(&mut self, id: FragmentId, stripe: Stripe, change: i32) {
+        let (tally, needed) = (self.stripes.entry(stripe).or_default(), id.fragment.needed());
+        let term = Fingerprint::from(id.chunk).0.rotate_left(needed as u32);
+        tally.checksum = tally.checksum.wrapping_add(term.wrapping_mul(i64::from(change) as u64));
+        tally.fragments = tally.fragments.strict_add_signed(change);
+        tally.whole_copies = tally.whole_copies.strict_add_signed(change * i32::from(needed == 1));
+        if tally.fragments == 0 {
+            self.stripes.remove(&stripe);
+        }
+    }
+
+    fn stripes_of(&self, id: FragmentId) -> impl Iterator<Item = Stripe> {
+        let first = self.fragments.get(&id).map(|held| held.stripe);
+        first.into_iter().chain(self.aliases.get(&id).into_iter().flatten().copied())
     }
 
     fn used_at(&mut self, chunk: Fingerprint, age: Age) {

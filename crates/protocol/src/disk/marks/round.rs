@@ -41,8 +41,8 @@ impl Round {
         let mut this = Self {
             as_of: Time(now.0.saturating_sub(max_age)),
             is_census: inventory.has_doubts(),
-            stripes: inventory.listed_stripes(),
             shards: spans.iter().map(|span| span.first).collect(),
+            stripes: inventory.stripes().collect(),
             due: BTreeMap::new(),
             unanswered: 0,
             silent: spans,

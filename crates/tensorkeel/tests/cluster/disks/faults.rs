@@ -61,7 +61,7 @@ async fn sessions_and_keys_outlast_the_host_that_wrote_them() -> Result<()> {
 
 #[tokio::test]
 async fn a_silent_home_and_holder_is_read_around_and_written_around() -> Result<()> {
-    // It counts fragments, so none may be made again meanwhile.
+    // No repair may do what the writers should.
     let cluster =
         start(ClusterOptions { node_args: vec!["--repair-after=180s".into()], ..with_disks(5) }).await?;
     append(&cluster, 0, "agent", 0..4).await?;
@@ -72,17 +72,19 @@ async fn a_silent_home_and_holder_is_read_around_and_written_around() -> Result<
             .await?;
     }
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2, 3]);
-    let before: u64 = fragments(&cluster, 1..5).await?.iter().sum();
     let appends = (1..5).map(|host| append_as_host(&cluster, host));
     futures::future::try_join_all(appends).await?;
-
-    assert_eq!(fragments(&cluster, 1..5).await?.iter().sum::<u64>(), before + 4 * 4);
     Ok(())
 }
 
 async fn append_as_host(cluster: &Fixture, host: usize) -> Result<()> {
     let name = cluster.name_owned_by(host, "other").await?;
-    append(cluster, host, &name, 10 + host as u32..11 + host as u32).await
+    append(cluster, host, &name, 10 + host as u32..11 + host as u32).await?;
+    eventually("it would outlast a second host", async || {
+        let story = cluster.clients[host].explain(crate::fixture::NAMESPACE, &name).await?;
+        Ok(story.record.and_then(|it| it.on_disk).is_some_and(|it| it.redundant_blocks == 1))
+    })
+    .await
 }
 
 #[tokio::test]
@@ -253,8 +255,7 @@ async fn a_host_whose_drives_cannot_be_used_is_written_around_and_reads_the_othe
 
     append(&cluster, 0, "agent", 0..3).await?;
 
-    // The first chunk was cut for three hosts, and then anew for two.
-    assert_eq!(fragments(&cluster, 0..3).await?, [4, 0, 4]);
+    eventually("two hosts have a copy", async || Ok(fragments(&cluster, 0..3).await? == [3, 0, 3])).await?;
     push_out(&cluster, 0).await?;
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
     Ok(())

@@ -35,11 +35,14 @@ async fn what_a_growth_has_put_out_of_reach_is_read_and_is_moved_back_within_it(
     for host in 0..4 {
         assert_eq!(read(&cluster, 0, &format!("agent-{host}")).await?, [host]);
     }
-    eventually("the newcomers have their share, and none is kept twice", async || {
-        let new: u64 =
-            try_join_all(added.iter().map(|host| fragments_on(&cluster, *host))).await?.iter().sum();
-        Ok(new >= 8 && new + fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 16)
-    })
+    eventually(
+        "the newcomers have their share of eight fragments a chunk, and none is kept twice",
+        async || {
+            let new: u64 =
+                try_join_all(added.iter().map(|host| fragments_on(&cluster, *host))).await?.iter().sum();
+            Ok(new >= 16 && new + fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 4 * 8)
+        },
+    )
     .await
 }
 
@@ -58,24 +61,6 @@ async fn a_host_gets_its_fragments_back_when_its_drain_is_undone() -> Result<()>
     come_to(&cluster, 0..4, &[2; 4]).await?;
     cluster.terminate(2).await?;
     assert_eq!(read(&cluster, 3, "child").await?, [0, 1]);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_holder_evicts_only_once_no_stand_in_has_room() -> Result<()> {
-    let node_args = vec!["--cache-stripe=1+1".into()];
-    let cluster = start(ClusterOptions { node_args, disk_bytes: 10 << 20, ..with_disks(4) }).await?;
-
-    // Each drive has room for nine.
-    for number in 0..4 {
-        append(&cluster, 0, &format!("agent-{number}"), 4 * number..4 * number + 4).await?;
-    }
-
-    assert_eq!(fragments(&cluster, 0..4).await?.iter().sum::<u64>(), 2 * 16);
-    append(&cluster, 0, "last", 16..22).await?;
-    assert_eq!(disk(&cluster, 0).await?.unwritten_bytes, 0);
-    cluster.kill(0).await?;
-    assert_eq!(read(&cluster, 1, "last").await?, Vec::from_iter(16..22));
     Ok(())
 }
 
@@ -182,7 +167,7 @@ async fn stripes_come_to_outlast_another_host_while_one_of_four_stays_drained() 
 }
 
 #[tokio::test]
-async fn stripes_are_cut_anew_while_one_of_four_hosts_stays_dead_and_its_fragments_go_later() -> Result<()> {
+async fn stripes_are_cut_anew_while_one_of_four_hosts_stays_dead_and_again_when_it_is_back() -> Result<()> {
     let cluster = striped_over_all().await?;
 
     cluster.kill(3).await?;
@@ -190,10 +175,13 @@ async fn stripes_are_cut_anew_while_one_of_four_hosts_stays_dead_and_its_fragmen
     are_cut_for_three(&cluster).await?;
     cluster.restart(3, false).await?;
     cluster.wait_ready().await?;
-    eventually("three halves of each are left", async || {
-        Ok(fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 9)
-    })
-    .await?;
+    for host in 0..4 {
+        eventually("it has a third of each, and nothing else", async || {
+            let disk = disk(&cluster, host).await?;
+            Ok(disk.fragments == 3 && disk.used_bytes < 3 << 19)
+        })
+        .await?;
+    }
     assert_eq!(read(&cluster, 2, "agent").await?, [0, 1, 2]);
     Ok(())
 }

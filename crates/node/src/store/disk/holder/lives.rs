@@ -13,7 +13,7 @@ use tensorkeel_protocol::disk::{Age, FragmentId, Inventory, RecordKey, Stored};
 use tensorkeel_stored::Unreadable;
 use tracing::{error, info, warn};
 
-use super::{Holder, State, note_id};
+use super::{Holder, State, alias_id, note_id};
 use crate::store::disk::label::{FragmentLabel, Label};
 
 const MAX_AGES_IN_A_LABEL: usize = 1024;
@@ -47,6 +47,11 @@ impl Holder {
             }
             self.wants_marks.notify_one();
         }
+        let mut state = self.state.lock();
+        let stale = std::mem::take(&mut state.aliases)
+            .into_iter()
+            .filter(|(id, it)| !state.inventory.has_for(*id, *it));
+        drives.remove(&Vec::from_iter(stale.map(|(id, stripe)| alias_id(id, stripe))));
     }
 
     /// Takes no more fragments, and leaves the files as the next life should find them. It blocks.
@@ -83,10 +88,8 @@ impl State {
                         age,
                     );
                     renamed.extend(former_key.map(|former| (former, witness)));
-                    self.found.insert(stripe);
-                    self.uncopied.extend((id.fragment.needed() == 1).then_some(stripe));
                 }
-                (Ok((Label::Fragment(label), _)), Err(_), _) => self.inventory.alias(label.stripe),
+                (Ok((Label::Alias(id, label), _)), ..) => self.aliases.push((id, label.stripe)),
                 (Ok((Label::Ages(some), _)), ..) => {
                     ages.extend(some);
                     useless.push(record);
@@ -97,6 +100,8 @@ impl State {
         for (key, age) in ages {
             self.inventory.recall(now, renamed.get(&key).copied().unwrap_or(key), age);
         }
+        self.aliases.iter().for_each(|(id, stripe)| self.inventory.alias(*id, *stripe));
+        self.aliases.retain(|(id, _)| !self.inventory.has(*id));
         if later > 0 {
             error!(
                 records = later,

@@ -9,16 +9,16 @@ mod room;
 mod tests;
 mod writes;
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{io, thread};
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
 use tensorkeel_core::{ChunkId, Digest, Stripe};
 use tensorkeel_disk::{Contents, Drives, Options, RecordId, Usage};
-use tensorkeel_protocol::disk::{Claim, Fill, FragmentId, Holdings, Inventory, RecordKey};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::disk::{Claim, Condition, Fill, FragmentId, Holdings, Inventory, RecordKey, Report};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::warn;
@@ -29,6 +29,8 @@ use crate::clock::Clock;
 
 /// The number of the records that are nothing but a label. No fragment has it.
 const NOTE: u8 = 0;
+/// Writers avoid drives that were slow, and so find out only by trying again whether they still are.
+const SLOW_FOR: Duration = Duration::from_secs(30);
 
 /// This node as a holder.
 pub(super) struct Holder {
@@ -43,7 +45,10 @@ pub(super) struct Holder {
     evictions: AtomicU32,
     /// The size of the writes under way that evict nothing.
     arriving_bytes: AtomicU64,
+    /// How many fragments were rotten, or could not be read for a drain.
     given_up: AtomicU32,
+    /// The drives that work have had no room for a fragment of one that does not.
+    is_short_of_drives: AtomicBool,
     has_found_all: AtomicBool,
     /// Fragments have been found, or written to drives that are nearly full.
     pub(super) wants_marks: Notify,
@@ -55,18 +60,13 @@ struct State {
     quotas: Quotas,
     /// The node is about to end.
     is_closed: bool,
-    /// What is about to be erased if others have it, and by how many tasks.
-    leaving: HashMap<FragmentId, u32>,
-    /// The stripes of which other holders have passed fragments on to this one.
-    arrivals: BTreeSet<Stripe>,
-    /// Those that an earlier life has left.
-    found: BTreeSet<Stripe>,
-    /// Those of them in which it has left whole chunks, until a round has seen a second copy of each.
-    uncopied: BTreeSet<Stripe>,
+    /// When each of the last writes ended, and how long it took.
+    last_writes: [(Time, Duration); 3],
+    /// The size of the last. Drives count as full if they would be after another such.
+    last_write_bytes: u64,
+    /// Aliases that have been found, and whose fragments may be on a drive that has yet to be opened.
+    aliases: Vec<(FragmentId, Stripe)>,
 }
-
-/// While this lives, no other holder erases one of these fragments on the grounds that it is here.
-pub(super) struct Leaving<'a>(&'a Holder, Vec<FragmentId>);
 
 impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
@@ -82,6 +82,7 @@ impl Holder {
             evictions,
             arriving_bytes,
             given_up,
+            is_short_of_drives: AtomicBool::new(false),
             has_found_all,
             wants_marks: Notify::new(),
         });
@@ -118,15 +119,35 @@ impl Holder {
         }
     }
 
-    /// It is `None` until the drives have been opened.
-    pub(super) fn fill(&self) -> Option<Fill> {
-        let working = self.drives.get()?.as_ref().filter(|drives| drives.hung_drives() < self.drive_count);
-        Some(match working.map(Drives::usage) {
-            None => Fill::NoDrives,
-            Some(usage) if 2 * usage.used_bytes >= usage.capacity_bytes => Fill::High,
-            Some(_) if self.look(Inventory::fragment_count) == 0 => Fill::Empty,
-            Some(_) => Fill::Low,
-        })
+    /// The answer to a ping.
+    pub(super) fn report(&self) -> Report {
+        let Some(drives) = self.drives.get() else { return Report::default() };
+        let Some(drives) = drives else {
+            return Report { condition: Condition::Absent, ..Report::default() };
+        };
+        let (hung, usage) = (drives.hung_drives(), drives.usage());
+        let is_short = self.is_short_of_drives.fetch_and(hung > 0, Ordering::Relaxed) && hung > 0;
+        let state = self.state.lock();
+        let fill = Fill::of(usage.used_bytes + state.last_write_bytes, usage.capacity_bytes)
+            .max(state.quotas.fill(&state.inventory));
+        let lately =
+            |(ended, took)| if self.clock.now().since(ended) < SLOW_FOR { took } else { Duration::ZERO };
+        Report {
+            write_time: state.last_writes.into_iter().map(lately).min().unwrap_or_default(),
+            condition: if is_short || hung >= self.drive_count {
+                Condition::Failed
+            } else {
+                Condition::Working(fill)
+            },
+            losses: (self.given_up.load(Ordering::Relaxed) << u8::BITS).wrapping_add(hung),
+            tallies: state.inventory.tallies().clone(),
+        }
+    }
+
+    /// Erases a fragment that `stripe` no longer wants here. If it `is_lost`, the other holders must make it again.
+    pub(super) fn give_up(&self, id: FragmentId, stripe: Stripe, is_lost: bool) {
+        self.change(|inventory| inventory.remove_from(id, stripe));
+        self.given_up.fetch_add(is_lost.into(), Ordering::Relaxed);
     }
 
     pub(super) fn look<T>(&self, look: impl FnOnce(&Inventory) -> T) -> T {
@@ -137,28 +158,30 @@ impl Holder {
     pub(super) fn change<T>(&self, change: impl FnOnce(&mut Inventory) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state.inventory);
-        let records = Vec::from_iter(state.inventory.take_released().into_iter().map(record_id));
+        let mut records = Vec::from_iter(state.inventory.take_released().into_iter().map(record_id));
+        records.extend(
+            state.inventory.take_released_aliases().into_iter().map(|(id, stripe)| alias_id(id, stripe)),
+        );
         // Under the lock, so that no write takes one of them for present meanwhile.
         self.drives().filter(|_| !records.is_empty()).inspect(|drives| drives.remove(&records));
         outcome
     }
 
     /// What is here of `chunks`.
-    pub(super) fn locate(&self, chunks: &[ChunkId], count: Count) -> Holdings {
+    pub(super) fn locate(&self, stripe: Stripe, chunks: &[ChunkId], count: Count) -> Holdings {
         if !self.is_open() {
             return Holdings { may_grow: true, ..Holdings::default() };
         }
         let has_unread_drive = self.drives().is_some() && !self.has_found_all();
-        let (state, is_driveless) = (self.state.lock(), self.drives().is_none());
-        let mut holdings = Holdings { has_unread_drive, is_driveless, ..state.inventory.holdings(chunks) };
+        let state = self.state.lock();
+        let mut holdings = Holdings { has_unread_drive, ..state.inventory.holdings(chunks) };
         let hung = self.drives().filter(|drives| drives.hung_drives() > 0);
         holdings.fragments.retain(|&(index, fragment)| {
             let id = FragmentId { chunk: chunks[index as usize], fragment };
             let is_stuck = || hung.is_some_and(|drives| drives.is_stuck(record_id(id)));
             match count {
                 Count::All => true,
-                Count::Working => !is_stuck(),
-                Count::Staying => !is_stuck() && self.vouches_for(&state, id),
+                Count::Working => !is_stuck() && state.inventory.has_for(id, stripe),
                 Count::UnlessUsed(within) => {
                     !state.inventory.is_shared_and_used(self.clock.now(), id.chunk, within)
                 }
@@ -172,50 +195,6 @@ impl Holder {
         self.look(|inventory| inventory.passed_on(self.clock.now(), chunk, record))
     }
 
-    /// Whether another holder may erase its copy of a fragment on the grounds that it is here.
-    fn vouches_for(&self, state: &State, id: FragmentId) -> bool {
-        state.inventory.has(id)
-            && !state.leaving.contains_key(&id)
-            && self.drives().is_some_and(|drives| !drives.is_in_doubt(record_id(id)))
-    }
-
-    /// A number that changes when a drive hangs or goes on, or a drain has given up a fragment.
-    pub(super) fn losses(&self) -> u32 {
-        self.given_up.load(Ordering::Relaxed).wrapping_add(self.drives().map_or(0, Drives::hung_drives))
-    }
-
-    /// A drain could not read a fragment, so the other holders must make it again.
-    pub(super) fn gave_up(&self) {
-        self.given_up.fetch_add(1, Ordering::Relaxed);
-    }
-
-    /// Call it before asking who else has `fragments`. Of two holders that would rely on each other, one then sees that.
-    pub(super) fn leave(&self, fragments: Vec<FragmentId>) -> Leaving<'_> {
-        let leaving = &mut self.state.lock().leaving;
-        fragments.iter().for_each(|id| *leaving.entry(*id).or_default() += 1);
-        Leaving(self, fragments)
-    }
-
-    /// The stripes of the fragments that have been passed on to this holder since the last call.
-    pub(super) fn take_arrivals(&self) -> BTreeSet<Stripe> {
-        std::mem::take(&mut self.state.lock().arrivals)
-    }
-
-    /// The stripes that were found on the drives. It gives them once.
-    pub(super) fn take_found(&self) -> BTreeSet<Stripe> {
-        std::mem::take(&mut self.state.lock().found)
-    }
-
-    /// Whether an earlier life may have written chunks that no other holder has.
-    pub(super) fn may_owe_copies(&self) -> bool {
-        !self.state.lock().uncopied.is_empty()
-    }
-
-    /// A round has seen that other holders have copies of the whole chunks of `stripe` that are here.
-    pub(super) fn note_copied(&self, stripe: Stripe) {
-        self.state.lock().uncopied.remove(&stripe);
-    }
-
     /// It blocks.
     pub(super) fn read(&self, id: FragmentId, urgency: Urgency) -> Option<Contents> {
         let drives = self.drives()?;
@@ -226,6 +205,7 @@ impl Holder {
                 if inventory.has(id) && drives.len_of(record_id(id)).is_none() {
                     warn!(?id, "a fragment was rotten");
                     inventory.remove(id);
+                    self.given_up.fetch_add(1, Ordering::Relaxed);
                 }
             });
         }
@@ -238,16 +218,15 @@ impl Holder {
     }
 }
 
-impl Drop for Leaving<'_> {
-    fn drop(&mut self) {
-        let leaving = &mut self.0.state.lock().leaving;
-        self.1.iter().for_each(|id| _ = leaving.entry(*id).and_modify(|count| *count -= 1));
-        leaving.retain(|_, count| *count > 0);
-    }
-}
-
 fn note_id(label: &[u8]) -> RecordId {
     RecordId { chunk: ChunkId(Digest::of(label)), fragment: NOTE }
+}
+
+/// That of the note which says that a fragment belongs to `stripe` too.
+fn alias_id(id: FragmentId, stripe: Stripe) -> RecordId {
+    note_id(
+        &[&id.chunk.0.0[..], &record_id(id).fragment.to_le_bytes(), &stripe.0.get().to_le_bytes()].concat(),
+    )
 }
 
 fn record_id(FragmentId { chunk, fragment }: FragmentId) -> RecordId {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tensorkeel_core::Namespace;
-use tensorkeel_protocol::disk::Inventory;
+use tensorkeel_protocol::disk::{Fill, Inventory};
 
 use crate::store::disk::wire::Put;
 
@@ -37,12 +37,21 @@ impl Quotas {
         growth
     }
 
-    /// Whether nothing would have to be evicted for `growth`, if there were only one in so many `parts` of each quota.
-    pub(super) fn allow(&self, growth: &Sizes, inventory: &Inventory, parts: u64) -> bool {
+    /// Whether nothing would have to be evicted for `growth`.
+    pub(super) fn allow(&self, growth: &Sizes, inventory: &Inventory) -> bool {
         growth.iter().all(|(namespace, bytes)| {
             let taken = inventory.bytes_in(namespace) + self.arriving.get(namespace).unwrap_or(&0);
-            self.bytes.get(namespace).is_none_or(|quota| taken + bytes <= quota / parts)
+            self.bytes.get(namespace).is_none_or(|quota| taken + bytes <= *quota)
         })
+    }
+
+    /// That of the fullest quota.
+    pub(super) fn fill(&self, inventory: &Inventory) -> Fill {
+        let used = self.bytes.iter().map(|(namespace, quota)| (inventory.bytes_in(namespace), *quota));
+        used.filter(|(bytes, _)| *bytes > 0)
+            .map(|(bytes, quota)| Fill::of(bytes, quota))
+            .max()
+            .unwrap_or(Fill::Low)
     }
 
     /// Counts `growth` until [`Self::end_write`].

@@ -19,15 +19,14 @@ const MAX_ATTEMPTS: usize = 3;
 const SHRINK_STEP: Duration = Duration::from_millis(100);
 
 impl Holder {
-    /// Evicts nothing, and leaves so many parts in [`HEADROOM`] free.
-    pub(super) fn write_if_room(&self, drives: &Drives, records: &[Record], parts: u64) -> Receipt {
+    /// Evicts nothing. What an eviction has just freed is no room: it is for the writes that follow.
+    pub(super) fn write_if_room(&self, drives: &Drives, records: &[Record]) -> Receipt {
         let absent = records.iter().filter(|it| drives.len_of(it.id).is_none() || drives.is_stuck(it.id));
         let sizes = absent.map(|it| it.label.len() + it.parts.iter().map(|part| part.len()).sum::<usize>());
         let bytes = sizes.sum::<usize>() as u64;
         let arriving = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst) + bytes;
         let Usage { used_bytes, capacity_bytes, .. } = drives.usage();
-        let fits =
-            bytes == 0 || used_bytes + arriving + parts * (capacity_bytes / HEADROOM) <= capacity_bytes;
+        let fits = bytes == 0 || used_bytes + arriving + 2 * (capacity_bytes / HEADROOM) <= capacity_bytes;
         let written = if fits { drives.write(records) } else { Err(WriteError::Full) };
         self.arriving_bytes.fetch_sub(bytes, Ordering::SeqCst);
         written.map_err(|error| match error {
@@ -45,7 +44,7 @@ impl Holder {
         let (bytes, usage) = (records.iter().map(size).sum::<usize>() as u64, drives.usage());
         let headroom = usage.capacity_bytes / HEADROOM;
         if bytes + headroom > usage.capacity_bytes {
-            return Err(Refusal::Unable);
+            return Err(Refusal::NoRoom);
         }
         let (mut attempts, mut full_since) = (0, None);
         while attempts < MAX_ATTEMPTS {

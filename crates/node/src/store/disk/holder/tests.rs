@@ -7,7 +7,6 @@ use tensorkeel_core::{Name, Namespace, NodeKey, SessionId};
 use tensorkeel_disk::{Fault, Record};
 use tensorkeel_protocol::disk::{Layout, Stored, stripe_of};
 
-use super::quotas::Sizes;
 use super::room::HEADROOM;
 use super::*;
 use crate::store::disk::wire::{Put, Reason, Refusal};
@@ -24,7 +23,8 @@ fn put(session: &str, position: u32) -> Put {
 }
 
 fn is_relied_on(holder: &Holder, put: &Put) -> bool {
-    !holder.locate(&[put.stored.id.chunk], Count::Staying).fragments.is_empty()
+    !holder.locate(put.stored.stripe, &[put.stored.id.chunk], Count::Working).fragments.is_empty()
+        && holder.read(put.stored.id, Urgency::Turn).is_some()
 }
 
 /// Ends the life of `holder` without a stop, and begins the next.
@@ -57,19 +57,8 @@ fn holder_of(put: &Put) -> (tempfile::TempDir, Arc<Holder>) {
 }
 
 fn takes_over(holder: &Holder, put: &Put) -> bool {
-    holder.write(std::slice::from_ref(put), &[vec![&BYTES[..]]], Urgency::Turn, Reason::Handover).is_ok()
-}
-
-#[test]
-fn a_holder_that_is_about_to_erase_a_fragment_does_not_take_it_over() {
-    let put = put("agent", 0);
-    let (_dir, holder) = holder_of(&put);
-
-    let leaving = holder.leave(vec![put.stored.id]);
-
-    assert!(!is_relied_on(&holder, &put) && !takes_over(&holder, &put));
-    drop(leaving);
-    assert!(takes_over(&holder, &put));
+    let claim = Claim { idle: put.claim.idle.or(Some(Duration::ZERO)), ..put.claim };
+    holder.write(&[Put { claim, ..put.clone() }], &[vec![&BYTES[..]]], Urgency::Turn, Reason::Move).is_ok()
 }
 
 #[test]
@@ -108,44 +97,26 @@ fn a_holder_at_a_quota_refuses_what_may_evict_nothing_of_that_namespace_alone() 
     holder.set_quotas([(old.stored.namespace.clone(), 2 * BYTES.len() as u64 - 1)].into());
     let write = |reason| holder.write(std::slice::from_ref(&new), &[vec![&BYTES[..]]], Urgency::Turn, reason);
 
-    assert_eq!([Reason::Handover, Reason::Upkeep, Reason::Overflow].map(write), [Err(Refusal::OverQuota); 3]);
+    assert_eq!(write(Reason::Move), Err(Refusal::OverQuota));
 
     assert!(takes_over(&holder, &old) && takes_over(&holder, &other));
-    assert_eq!(write(Reason::ForcedHandover), Ok(()));
+    assert_eq!(write(Reason::New), Ok(()));
 }
 
 #[test]
-fn a_repair_that_gives_what_is_there_already_makes_no_stripe_due() {
-    let (_dir, holder) = holder_of(&put("agent", 0));
-    holder.take_arrivals();
+fn a_repair_evicts_only_for_what_is_more_recent_than_all_that_has_been_evicted() {
+    let idle = |position, hours: u64| {
+        let put = put(&format!("agent-{position}"), position);
+        [Put { claim: Claim { idle: Some(Duration::from_secs(3600 * hours)), ..put.claim }, ..put }]
+    };
+    let (_dir, holder) = holder_of(&idle(0, 3)[0]);
+    let repair =
+        |at, hours| holder.write(&idle(at, hours), &[vec![&BYTES[..]]], Urgency::Turn, Reason::Repair);
+    (1..)
+        .take_while(|_| holder.look(|it| it.has(put("agent", 0).stored.id)))
+        .for_each(|at| repair(at, 2).unwrap());
 
-    let due = [0, 1, 1].map(|position| {
-        let puts = [put("agent", position)];
-        holder.write(&puts, &[vec![&BYTES[..]]], Urgency::Background, Reason::Upkeep).unwrap();
-        holder.take_arrivals().len()
-    });
-
-    assert_eq!(due, [0, 1, 0]);
-}
-
-#[test]
-fn a_precaution_leaves_half_of_the_drives_and_of_a_quota_free() {
-    for quota in [None, Some(2 << 20)] {
-        let first = put("agent", 0);
-        let (_dir, holder) = holder_of(&first);
-        holder.set_quotas(Sizes::from_iter(quota.map(|it| (first.stored.namespace, it))));
-        let write =
-            |at, reason| holder.write(&[put("agent", at)], &[vec![&BYTES[..]]], Urgency::Turn, reason);
-        assert_eq!(holder.fill(), Some(Fill::Low));
-
-        let refusal = (1..).find_map(|at| write(at, Reason::Precaution).err());
-
-        let half = quota.unwrap_or(holder.usage().capacity_bytes) / 2 / BYTES.len() as u64;
-        assert!((half - 2..=half).contains(&(holder.look(Inventory::fragment_count) as u64)));
-        assert_eq!(refusal, Some(Refusal::NoSpareRoom));
-        assert_eq!([100, 101].map(|at| write(at, Reason::Upkeep)), [Ok(()); 2]);
-        assert_eq!(holder.fill() == Some(Fill::High), quota.is_none());
-    }
+    assert_eq!([repair(0, 3), repair(100, 1)], [Err(Refusal::NoRoom), Ok(())]);
 }
 
 #[test]
@@ -176,7 +147,7 @@ fn an_idle_drive_whose_last_write_has_failed_takes_over_what_it_can_read() {
     let (old, new) = (put("agent", 0), put("agent", 1));
     let (_dir, holder) = holder_of(&old);
     holder.drives().unwrap().inject(None, Some(Fault::Full));
-    assert!(!takes_over(&holder, &new) && !is_relied_on(&holder, &old));
+    assert!(!takes_over(&holder, &new));
 
     assert!(takes_over(&holder, &old));
 }
@@ -198,7 +169,7 @@ fn a_fragment_on_a_failed_drive_is_written_anew_to_one_that_works() {
         drives.probe();
     }
 
-    for (put, reason) in puts.iter().zip([Reason::New, Reason::Upkeep, Reason::Handover]) {
+    for (put, reason) in puts.iter().zip([Reason::New, Reason::Repair, Reason::Move]) {
         let receipt = holder.write(std::slice::from_ref(put), &[vec![&BYTES[..]]], Urgency::Turn, reason);
 
         assert_eq!(receipt, Ok(()));
@@ -265,7 +236,8 @@ fn a_holder_keeps_the_order_of_what_it_is_passed_across_a_crash_and_takes_no_rep
 }
 
 #[test]
-fn a_fragment_that_is_written_again_for_another_stripe_wants_marks_of_both_after_a_crash() {
+fn a_fragment_that_is_written_again_for_another_stripe_stays_until_both_have_given_it_up_also_after_a_crash()
+{
     let (first, mut second) = (put("first", 0), put("second", 0));
     second.stored.stripe = stripe_of(NodeKey(u64::MAX));
     let (dir, holder) = holder_of(&first);
@@ -273,7 +245,10 @@ fn a_fragment_that_is_written_again_for_another_stripe_wants_marks_of_both_after
 
     let holder = restarted(holder, dir.path());
 
-    assert!(holder.look(|it| it.has(second.stored.id) && !it.needs_alias(&second.stored)));
+    holder.give_up(first.stored.id, first.stored.stripe, false);
+    assert_eq!(holder.look(|it| Vec::from_iter(it.stripes())), [second.stored.stripe]);
+    holder.give_up(second.stored.id, second.stored.stripe, false);
+    assert_eq!(holder.usage().used_bytes, 0);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tensorkeel_protocol::disk::{Age, RoundPace};
 use tensorkeel_transport::Urgency;
 
 use super::room::HEADROOM;
-use super::{Holder, note_id, record_id};
+use super::{Holder, alias_id, record_id};
 use crate::store::disk::label::{FragmentLabel, Label};
 use crate::store::disk::wire::{Put, Reason, Receipt, Refusal};
 
@@ -28,70 +28,88 @@ impl Holder {
         let is_stuck = |put: &Put| drives.is_stuck(record_id(put.stored.id));
         let (replaces, bytes) = (puts.iter().any(is_stuck), puts.iter().map(|it| u64::from(it.stored.bytes)));
         if replaces && bytes.sum::<u64>() + drives.usage().capacity_bytes / HEADROOM > drives.usable_bytes() {
-            return Err(Refusal::Unable);
+            return self.lack_drives();
         }
         let is_present = |put: &Put| drives.len_of(record_id(put.stored.id)).is_some();
         // A copy that is here already may be rotten, and is then replaced. The read also clears an idle drive of doubt.
         let is_readable = |put: &Put| self.read(put.stored.id, urgency).is_some() || !is_present(put);
-        if reason.is_handover()
-            && !puts.iter().filter(|put| is_present(put) && !is_stuck(put)).all(is_readable)
-        {
-            return Err(Refusal::InDoubt);
+        let passed_on = puts.iter().filter(|put| put.claim.idle.is_some());
+        if !passed_on.filter(|put| is_present(put) && !is_stuck(put)).all(is_readable) {
+            return Err(Refusal::Unable);
         }
         let (mut state, now) = (self.state.lock(), self.clock.now());
         if state.is_closed {
             return Err(Refusal::Unable);
         }
         let growth = state.quotas.growth(puts, &state.inventory);
-        // An offer is not refused, or a namespace at its quota would send each of its fragments to every stand-in.
-        let evicts_nothing = matches!(reason, Reason::Overflow | Reason::Handover | Reason::Upkeep);
-        if evicts_nothing && !state.quotas.allow(&growth, &state.inventory, 1) {
-            return Err(Refusal::OverQuota);
-        }
-        if reason == Reason::Precaution && !state.quotas.allow(&growth, &state.inventory, 2) {
-            return Err(Refusal::NoSpareRoom);
-        }
-        state.quotas.begin_write(&growth);
-        let were_present: Vec<_> = puts.iter().map(is_present).collect();
-        // A repair that is stuck gives the same again, which must not call for the next round.
-        let is_arrival = reason.is_handover()
-            || matches!(reason, Reason::Upkeep | Reason::Precaution) && were_present.contains(&false);
         let age = |put: &Put| state.inventory.age_with(now, put.stored.id.chunk, put.claim);
         let ages = Vec::from_iter(puts.iter().map(age));
-        // The label of a fragment that is here already has only its first stripe.
-        let alias =
-            puts.iter().find(|put| state.inventory.needs_alias(&put.stored)).map(|it| label(it, ages[0]));
+        let is_worth_it = |(put, age): (&Put, &Age)| {
+            put.claim.is_pinned || state.inventory.is_worth_evicting_for(&put.stored.namespace, *age)
+        };
+        let reason = match reason {
+            Reason::Repair if !puts.iter().zip(&ages).all(is_worth_it) => Reason::Move,
+            reason => reason,
+        };
+        if reason == Reason::Move && !state.quotas.allow(&growth, &state.inventory) {
+            return Err(Refusal::OverQuota);
+        }
+        state.quotas.begin_write(&growth);
+        // The label of a fragment that is here already has one stripe. After writes that have raced it may be either, so both get a note.
+        let mut aliases = Vec::new();
+        for put in puts.iter().filter(|put| state.inventory.needs_alias(&put.stored)) {
+            let id = put.stored.id;
+            for stripe in state.inventory.get(id).iter().chain([&put.stored]).map(|it| it.stripe) {
+                let label = Label::Alias(id, FragmentLabel { stripe, ..label(put) });
+                aliases.push((alias_id(id, stripe), label.encode(Age::default())));
+            }
+        }
         // The drives skip what they have. It is claimed first, or a census could erase it meanwhile.
-        for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
-            state.inventory.add(now, &put.stored, put.claim);
+        for put in puts.iter().filter(|put| is_present(put)) {
+            state.inventory.claim(now, &[put.stored.id.chunk], put.claim);
         }
         drop(state);
+        let has_news = !puts.iter().all(is_present);
 
-        let labels = Vec::from_iter(puts.iter().zip(ages).map(|(put, age)| label(put, age)));
+        let labels =
+            Vec::from_iter(puts.iter().zip(ages).map(|(put, age)| Label::Fragment(label(put)).encode(age)));
         let ids = puts.iter().map(|put| record_id(put.stored.id));
         let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
-        let records =
-            records.chain(alias.iter().map(|label| Record { id: note_id(label), label, parts: &[] }));
+        let records = records.chain(aliases.iter().map(|(id, label)| Record { id: *id, label, parts: &[] }));
         let _precedence = (urgency == Urgency::Turn).then(|| drives.precedence());
         let write = |reason| self.write_records(drives, &records.collect::<Vec<_>>(), reason);
-        // After any other refusal, no other host would be asked to stand in.
-        let written = if replaces { write(Reason::Upkeep).or(Err(Refusal::Unable)) } else { write(reason) };
+        let written =
+            if replaces { write(Reason::Move).or_else(|_| self.lack_drives()) } else { write(reason) };
 
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
-        for put in puts.iter().filter(|put| is_present(put)) {
-            state.inventory.add(self.clock.now(), &put.stored, put.claim);
+        if written.is_ok() && has_news {
+            state.last_write_bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
+            state.last_writes.rotate_right(1);
+            state.last_writes[0] = (self.clock.now(), self.clock.now().since(now));
         }
-        if is_arrival && written.is_ok() {
-            state.arrivals.extend(puts.iter().map(|put| put.stored.stripe));
+        let mut is_overtaken = false;
+        for Put { stored, claim } in puts.iter().filter(|put| is_present(put)) {
+            // Of two writes at once for different stripes, one has left no trace on the drives.
+            if !state.inventory.needs_alias(stored)
+                || drives.len_of(alias_id(stored.id, stored.stripe)).is_some()
+            {
+                state.inventory.add(self.clock.now(), stored, *claim);
+            } else {
+                is_overtaken = true;
+            }
         }
         if state.is_closed {
             return Err(Refusal::Unable);
         }
-        written?;
-        // The drives have skipped what they had, and the giver is about to erase its own.
-        let is_kept = !reason.is_handover() || puts.iter().all(|it| self.vouches_for(&state, it.stored.id));
-        if is_kept { Ok(()) } else { Err(Refusal::InDoubt) }
+        drop(state);
+        if is_overtaken && written.is_ok() { self.write(puts, parts, urgency, reason) } else { written }
+    }
+
+    /// From now on this holder reports that its drives have failed, so that its groups replace it.
+    fn lack_drives(&self) -> Receipt {
+        self.is_short_of_drives.store(true, Ordering::Relaxed);
+        Err(Refusal::Unable)
     }
 
     /// It blocks. A drive may hang while it is being opened, so only some writes wait for that.
@@ -99,21 +117,15 @@ impl Holder {
         let may_wait = self.writes.fetch_add(1, Ordering::Relaxed) < MAX_WRITES;
         let drives = if may_wait { Some(self.drives.wait()) } else { self.drives.get() };
         self.writes.fetch_sub(1, Ordering::Relaxed);
-        drives.ok_or(Refusal::Unable)?.as_ref().ok_or(Refusal::NoDisk)
+        drives.ok_or(Refusal::Unable)?.as_ref().ok_or(Refusal::Unable)
     }
 
     pub(super) fn write_records(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
         let is_behind = self.writes.fetch_add(1, Ordering::Relaxed) >= MAX_WRITES;
         let written = match reason {
             _ if is_behind => Err(Refusal::Unable),
-            Reason::New | Reason::ForcedHandover => self.evict_and_write(drives, records),
-            Reason::Offer => self.write_if_room(drives, records, 1),
-            // What an eviction has just freed is no room: it is for the writes that follow.
-            Reason::Overflow | Reason::Handover | Reason::Upkeep => self.write_if_room(drives, records, 2),
-            Reason::Precaution => match self.write_if_room(drives, records, HEADROOM / 2) {
-                Err(Refusal::NoRoom) => Err(Refusal::NoSpareRoom),
-                written => written,
-            },
+            Reason::New | Reason::Repair => self.evict_and_write(drives, records),
+            Reason::Move => self.write_if_room(drives, records),
         };
         self.writes.fetch_sub(1, Ordering::Relaxed);
         let usage = drives.usage();
@@ -124,8 +136,7 @@ impl Holder {
     }
 }
 
-fn label(Put { stored, claim }: &Put, age: Age) -> Vec<u8> {
+fn label(Put { stored, claim }: &Put) -> FragmentLabel {
     let (stripe, namespace, position) = (stored.stripe, stored.namespace.clone(), stored.position);
-    Label::Fragment(FragmentLabel { stripe, namespace, position, witness: claim.record, former_key: None })
-        .encode(age)
+    FragmentLabel { stripe, namespace, position, witness: claim.record, former_key: None }
 }

@@ -5,10 +5,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
 
 use tensorkeel_core::Namespace;
 
 use super::{Age, Fingerprint, Inventory, RecordKey};
+
+/// By about this much the holders of a chunk differ on when it was last used.
+const AGE_SKEW: Duration = Duration::from_secs(1);
 
 /// What is left of a record, or of the chunks that are in doubt for one.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -74,11 +78,23 @@ impl Inventory {
             if turns.peek().is_none_or(|Reverse(other)| next <= *other) {
                 released += self.release(chunk);
                 self.evicted.insert(turn.record.slot());
+                if used < Age(u64::MAX) {
+                    let horizon = self.horizons.entry(within.cloned()).or_default();
+                    *horizon = used.max(*horizon);
+                }
                 next.len = last;
             }
             turns.push(Reverse(next));
         }
         released
+    }
+
+    /// Whether a repair may evict for a fragment of `namespace` that was last `used` then.
+    ///
+    /// One that is no more recent than what has been evicted may be that very fragment, and full drives would wear each other out.
+    pub fn is_worth_evicting_for(&self, namespace: &Namespace, used: Age) -> bool {
+        let horizons = [None, Some(namespace.clone())];
+        horizons.iter().filter_map(|it| self.horizons.get(it)).all(|horizon| used > horizon.after(AGE_SKEW))
     }
 
     /// The chunks that no mark lists and no census has missed, by their witnesses and in their order, with the witness's last use.

@@ -1,0 +1,172 @@
+//! The groups' records as this node knows them, and the [`Health`] of their nodes.
+
+use std::cell::{Ref, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_core::{DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
+use tensorkeel_protocol::directory::Topology;
+use tensorkeel_protocol::disk::{
+    Condition, Fill, Health, Layout, Planner, Standing, provisional_group, ring_from, stripe_of,
+};
+use tokio::sync::watch;
+
+use crate::clock::Clock;
+use crate::directory::{Directory, News};
+
+/// A writer whose own group is full or hurt looks at those of this many members.
+const NEIGHBOURS: usize = 8;
+
+/// What this node knows of all groups.
+pub(super) struct Groups {
+    pub(super) me: NodeId,
+    pub(super) clock: Clock,
+    pub(super) health: RefCell<Health>,
+    /// Wakes the loops when a record or a member has changed, or a node is back.
+    pub(super) changed: watch::Sender<()>,
+    wanted: Option<Layout>,
+    directory: Rc<Directory>,
+    records: RefCell<BTreeMap<Stripe, Rc<DriveGroup>>>,
+    /// The stripes whose records name this node.
+    named: RefCell<BTreeSet<Stripe>>,
+}
+
+/// What speaks against writing to a group, the least first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Drawback {
+    Evicts,
+    /// One is away, or much slower than the others.
+    LacksAHolder,
+}
+
+impl Groups {
+    pub(super) fn new(
+        me: NodeId,
+        clock: Clock,
+        wanted: Option<Layout>,
+        grace: Duration,
+        directory: Rc<Directory>,
+    ) -> Rc<Self> {
+        let (health, (changed, records, named)) = (RefCell::new(Health::new(grace)), Default::default());
+        let this = Rc::new(Self { me, clock, health, changed, wanted, directory, records, named });
+        let changed = this.changed.clone();
+        this.directory.listen(move |news| {
+            if matches!(news, News::Members) {
+                changed.send_replace(());
+            }
+        });
+        this
+    }
+
+    /// The metadata store or a peer has told of `group`. The later epoch stands.
+    pub(super) fn learn(&self, stripe: Stripe, group: DriveGroup) {
+        let known = self.records.borrow().get(&stripe).cloned().unwrap_or_default();
+        if group.epoch <= known.epoch {
+            return;
+        }
+        let newcomers = group.holders.iter().filter(|it| !known.holders.contains(it));
+        newcomers.for_each(|node| self.health.borrow_mut().reprieve(*node));
+        let concerns_me = self.named.borrow_mut().remove(&stripe) || group.names(self.me.key);
+        self.named.borrow_mut().extend(group.names(self.me.key).then_some(stripe));
+        self.records.borrow_mut().insert(stripe, Rc::new(group));
+        if concerns_me {
+            self.changed.send_replace(());
+        }
+    }
+
+    /// The group of `stripe`, if it has a record.
+    pub(super) fn recorded(&self, stripe: Stripe) -> Option<Rc<DriveGroup>> {
+        self.records.borrow().get(&stripe).filter(|it| !it.holders.is_empty()).cloned()
+    }
+
+    /// The same, or else the [`provisional_group`].
+    pub(super) fn of(&self, stripe: Stripe) -> Rc<DriveGroup> {
+        self.recorded(stripe)
+            .unwrap_or_else(|| Rc::new(provisional_group(&self.topology(), self.wanted, stripe)))
+    }
+
+    pub(super) fn epoch(&self, stripe: Stripe) -> u64 {
+        self.recorded(stripe).map_or(0, |it| it.epoch)
+    }
+
+    /// The stripes whose records name this node, and those of the forgotten members that came just before it on the ring.
+    pub(super) fn concerns(&self) -> BTreeSet<Stripe> {
+        let (records, topology, own) = (self.records.borrow(), self.topology(), stripe_of(self.me.key));
+        let before = records.range(..own).rev().chain(records.range(own..).rev());
+        let is_next = |stripe| ring_from(&topology, stripe).next().is_some_and(|it| it.id == self.me);
+        let inherited =
+            before.take_while(|(stripe, _)| is_next(**stripe)).filter(|(_, it)| !it.holders.is_empty());
+        inherited.map(|(stripe, _)| stripe).chain(&*self.named.borrow()).copied().collect()
+    }
+
+    pub(super) fn topology(&self) -> Ref<'_, Topology> {
+        Ref::map(self.directory.machine(), |it| it.topology())
+    }
+
+    /// The newest life of a node. One that is no member gets a life that never answers.
+    pub(super) fn life(&self, key: NodeKey) -> NodeId {
+        self.topology().member(key).map_or(NodeId { key, incarnation: Incarnation(0) }, |it| it.id)
+    }
+
+    /// See [`Health::standing`].
+    pub(super) fn standing(&self, member: &Member) -> Standing {
+        self.health.borrow_mut().standing(self.clock.now(), member)
+    }
+
+    pub(super) fn standing_of(&self, node: NodeKey) -> Option<Standing> {
+        self.topology().member(node).map(|it| self.standing(it))
+    }
+
+    pub(super) fn plan(&self, stripe: Stripe, group: &DriveGroup) -> DriveGroup {
+        Planner { topology: &self.topology(), wanted: self.wanted, standing: &|it| self.standing(it) }
+            .plan(stripe, group)
+    }
+
+    /// Whether the founder of `stripe` is still a member. Otherwise its group gets no new chunks, and ends with its last.
+    pub(super) fn has_founder(&self, stripe: Stripe) -> bool {
+        ring_from(&self.topology(), stripe).next().is_some_and(|it| stripe_of(it.id.key) == stripe)
+    }
+
+    /// The stripe for chunks that follow one of `last`. A session that keeps to one group is lost only with that group.
+    pub(super) fn choose(&self, last: Option<Stripe>, is_usable: &dyn Fn(NodeId) -> bool) -> Stripe {
+        let (topology, own, mut best) = (self.topology(), stripe_of(self.me.key), None);
+        let usual = last.filter(|it| self.has_founder(*it)).into_iter().chain([own]).map(|it| (it, true));
+        let others =
+            ring_from(&topology, own).skip(1).take(NEIGHBOURS).map(|it| (stripe_of(it.id.key), false));
+        for (stripe, is_usual) in usual.chain(others) {
+            let group = self.of(stripe);
+            // Only a group that is known to be better is worth the change. Asking has its holders pinged.
+            let unknown =
+                || group.holders.iter().filter(|it| !matches!(self.standing_of(**it), Some(Standing::Up(_))));
+            if !is_usual && (group.epoch == 0 || unknown().count() > 0) {
+                continue;
+            }
+            let Some(drawback) = self.drawback(&group, is_usable) else { return stripe };
+            best = best.filter(|(least, _)| *least <= drawback).or(Some((drawback, stripe)));
+        }
+        best.map_or(own, |(_, stripe)| stripe)
+    }
+
+    /// See [`Health::straggler`].
+    pub(super) fn straggler(&self, group: &DriveGroup) -> Option<NodeId> {
+        self.health.borrow().straggler(group)
+    }
+
+    fn drawback(&self, group: &DriveGroup, is_usable: &dyn Fn(NodeId) -> bool) -> Option<Drawback> {
+        let (topology, health) = (self.topology(), self.health.borrow());
+        let of_holder = |key: &NodeKey| match topology.member(*key) {
+            Some(it) if (!it.stopping || it.id == self.me) && is_usable(it.id) => {
+                (health.report(it.id)?.condition == Condition::Working(Fill::Full))
+                    .then_some(Drawback::Evicts)
+            }
+            _ => Some(Drawback::LacksAHolder),
+        };
+        group
+            .holders
+            .iter()
+            .filter_map(of_holder)
+            .chain(health.straggler(group).map(|_| Drawback::LacksAHolder))
+            .max()
+    }
+}

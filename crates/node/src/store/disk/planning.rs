@@ -1,0 +1,120 @@
+//! Keeps the records of this node's groups right. [`Planner`](tensorkeel_protocol::disk::Planner) decides.
+//!
+//! The first node of a group that is up chooses its holders. Any other node says only whether it has fragments itself.
+//! Each change is a compare-and-swap, so two nodes that both take themselves for the first cost only work.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tensorkeel_catalog::Catalog;
+use tensorkeel_core::{DriveGroup, NodeKey, Stripe};
+use tensorkeel_protocol::disk::{PING_INTERVAL, Standing, stripe_of};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tracing::{debug, info};
+
+use super::groups::Groups;
+use super::holder::Holder;
+use super::locator::Locator;
+
+/// While a node has yet to say that its drives are open, it is asked this often.
+const EAGER_INTERVAL: Duration = PING_INTERVAL.checked_div(10).expect("that is not zero");
+
+/// This node's part in planning.
+pub(super) struct Planning {
+    pub(super) catalog: Catalog,
+    pub(super) groups: Rc<Groups>,
+    pub(super) holder: Arc<Holder>,
+    pub(super) locator: Rc<Locator>,
+}
+
+impl Planning {
+    pub(super) async fn run(self) {
+        spawn_local(ping(self.groups.clone(), self.locator.clone()));
+        let mut changed = self.groups.changed.subscribe();
+        loop {
+            // While the first hosts join, each of them would change several groups.
+            if self.groups.topology().is_complete() {
+                let mut stripes = self.groups.concerns();
+                self.holder.look(|inventory| stripes.extend(inventory.stripes()));
+                stripes.insert(stripe_of(self.groups.me.key));
+                let awaited = self.groups.health.borrow().awaited().count();
+                let changes =
+                    Vec::from_iter(stripes.into_iter().filter_map(|it| Some((it, self.change(it)?))));
+                if self.groups.health.borrow().awaited().count() > awaited {
+                    self.groups.changed.send_replace(());
+                }
+                join_all(changes.iter().map(|(stripe, group)| self.record(*stripe, group))).await;
+            }
+            drop(timeout(PING_INTERVAL, changed.changed()).await);
+        }
+    }
+
+    /// What this node would record for `stripe`, unless that is recorded already.
+    fn change(&self, stripe: Stripe) -> Option<DriveGroup> {
+        let (groups, me) = (&self.groups, self.groups.me.key);
+        let group = groups.of(stripe);
+        let standings = Vec::from_iter(group.nodes().filter_map(|it| Some((it, groups.standing_of(it)?))));
+        let first = standings.iter().find(|(_, it)| matches!(it, Standing::Up(_) | Standing::Unknown));
+        let has_none = |node: &NodeKey| {
+            matches!(groups.standing_of(*node), Some(Standing::Up(_)))
+                && groups
+                    .health
+                    .borrow()
+                    .report(groups.life(*node))
+                    .is_some_and(|it| !it.tallies.contains_key(&stripe))
+        };
+        let is_new = group.epoch == 0;
+        if is_new && standings.iter().any(|(_, it)| *it == Standing::Unknown) {
+            return None;
+        }
+        let has_any = self.holder.look(|it| it.tallies().contains_key(&stripe));
+        let mut next = DriveGroup::clone(&group);
+        if is_new || first.is_none_or(|(node, _)| *node == me) {
+            next = groups.plan(stripe, &group);
+            next.previous.retain(|it| !(is_new && has_none(it)));
+            if !has_any && !groups.has_founder(stripe) && next.nodes().all(|it| has_none(&it)) {
+                next = DriveGroup { epoch: group.epoch, ..DriveGroup::default() };
+            }
+        }
+        if has_any && !next.names(me) {
+            next.previous.push(me);
+        } else if !has_any && self.holder.has_found_all() {
+            next.previous.retain(|it| *it != me);
+        }
+        (next != *group || is_new && !next.holders.is_empty()).then_some(next)
+    }
+
+    async fn record(&self, stripe: Stripe, group: &DriveGroup) {
+        match self.catalog.swap_drive_group(stripe, group).await {
+            Ok(current) => {
+                if self.groups.recorded(stripe).is_some_and(|it| it.holders != current.holders) {
+                    info!(?stripe, data = current.data, holders = ?current.holders, "a group of drives has changed");
+                }
+                self.groups.learn(stripe, current);
+            }
+            Err(error) => {
+                debug!(?stripe, %error, "cannot record a group of drives");
+                sleep(PING_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn ping(groups: Rc<Groups>, locator: Rc<Locator>) {
+    let (mut changed, mut next) = (groups.changed.subscribe(), Instant::now());
+    loop {
+        let mut nodes = Vec::from_iter(groups.health.borrow().awaited());
+        let is_eager = !nodes.is_empty();
+        if Instant::now() >= next {
+            (nodes, next) = (groups.health.borrow_mut().pings(), Instant::now() + PING_INTERVAL);
+        }
+        nodes.into_iter().for_each(|node| locator.ping(node));
+        match is_eager {
+            true => sleep(EAGER_INTERVAL).await,
+            false => drop(timeout_at(next, changed.changed()).await),
+        }
+    }
+}

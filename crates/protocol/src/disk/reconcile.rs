@@ -1,0 +1,117 @@
+//! What a node does about one chunk, so that each holder of its group has its own fragment and nobody has any other.
+//!
+//! Repair, drains, growth and cutting anew are all this one comparison.
+//!
+//! Invariant: within an epoch, no holder erases its own fragment, and any other is erased only for fragments in their
+//! places. So two nodes never rely on each other, as long as each counts only the answers of nodes that know its
+//! epoch, and erases nothing once it has heard of a later one.
+
+use tensorkeel_core::{ChunkId, NodeId};
+
+use super::{Fragment, Layout, Locations};
+
+/// A fragment on a node.
+pub type Place = (NodeId, Fragment);
+
+/// A group, as one of its nodes has just found it.
+#[derive(Debug, Clone)]
+pub struct Target {
+    /// That node.
+    pub me: NodeId,
+    /// The group's layout.
+    pub layout: Layout,
+    /// The holder of each of its fragments, and then the previous ones.
+    pub nodes: Vec<NodeId>,
+    /// Those that are being drained.
+    pub leaving: Vec<NodeId>,
+    /// Those that have not answered, or would take nothing.
+    pub unable: Vec<NodeId>,
+}
+
+/// The next thing to do about a chunk.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Step {
+    /// Nothing.
+    Rest,
+    /// Look again later, since it is another node's turn or a holder is unable.
+    Wait,
+    /// Read some fragments, and write others.
+    Write {
+        /// Either the one that is to be written, or enough to restore the chunk.
+        from: Vec<Place>,
+        /// Where they are missing.
+        to: Vec<Place>,
+        /// The chunk has lost parity, which is worth evicting for.
+        is_repair: bool,
+    },
+    /// Erase a fragment here, if all of these can be read.
+    Erase(Fragment, Vec<Place>),
+}
+
+impl Target {
+    /// `own` is what this node has of `chunk`. `found` leaves out what cannot be read, also here.
+    pub fn step(&self, chunk: ChunkId, own: &[Fragment], found: &Locations) -> Step {
+        let places = Vec::from_iter(self.nodes.iter().copied().zip(self.layout.fragments()));
+        let is_found = |place: &Place| found.0.contains(place);
+        let missing = Vec::from_iter(places.iter().copied().filter(|it| !is_found(it)));
+        let (is_leaving, is_readable) = (self.leaving.contains(&self.me), found.is_readable());
+        let mut strays = own.iter().copied().filter(|it| !places.contains(&(self.me, *it))).peekable();
+        if strays.peek().is_none() && missing.is_empty() {
+            return Step::Rest;
+        }
+        for stray in strays {
+            // The rest of a chunk that cannot be read may come back, so a drain hands over what there is.
+            let shelter =
+                (is_leaving && !is_readable).then(|| (places[stray.index() % places.len()].0, stray));
+            let home = places.iter().copied().find(|(_, it)| *it == stray).or(shelter);
+            let is_here = is_found(&(self.me, stray));
+            match home.filter(|(node, _)| *node != self.me) {
+                _ if is_leaving && !is_here => return Step::Erase(stray, Vec::new()),
+                Some(home) if is_found(&home) => return Step::Erase(stray, vec![home]),
+                Some(home) if is_here && (is_readable || is_leaving) && !self.unable.contains(&home.0) => {
+                    let is_doubled = own.iter().any(|it| *it != stray && it.needed() == stray.needed());
+                    let is_repair = is_doubled && !is_leaving;
+                    return Step::Write { from: vec![(self.me, stray)], to: vec![home], is_repair };
+                }
+                _ if missing.is_empty() => return Step::Erase(stray, places),
+                _ => {}
+            }
+        }
+        match found.surplus() {
+            Some(surplus) if self.maker(chunk, found) == Some(self.me) => self.make(&missing, found, surplus),
+            None if !is_leaving => Step::Rest,
+            _ => Step::Wait,
+        }
+    }
+
+    /// Makes those of the `missing` that nobody has. The others are copied by whoever has them.
+    fn make(&self, missing: &[Place], found: &Locations, surplus: usize) -> Step {
+        let lost = missing.iter().filter(|(_, fragment)| found.0.iter().all(|(_, it)| it != fragment));
+        let (barred, to): (Vec<Place>, Vec<Place>) = lost.partition(|(node, _)| self.unable.contains(node));
+        let is_recut = barred.len() + to.len() > self.layout.parity();
+        // A second form takes space until it is whole, so part of one is written only if it outlasts more hosts.
+        if to.is_empty() || is_recut && !barred.is_empty() && barred.len() + surplus >= self.layout.parity() {
+            return Step::Wait;
+        }
+        let mut from = Vec::from_iter(found.usable());
+        from.sort_by_key(|&(node, fragment)| (fragment, node != self.me));
+        from.dedup_by_key(|(_, fragment)| *fragment);
+        from.sort_by_key(|(node, _)| *node != self.me);
+        let needed = from[0].1.needed();
+        from.truncate(needed);
+        Step::Write {
+            from,
+            to,
+            is_repair: !is_recut || surplus == 0 && needed <= self.layout.data() && self.layout.has_parity(),
+        }
+    }
+
+    /// The one node that makes fragments of `chunk`. Nodes share that work, but a drain does its own.
+    fn maker(&self, chunk: ChunkId, found: &Locations) -> Option<NodeId> {
+        let first = usize::from(chunk.0.0[chunk.0.0.len() - 1]) % self.nodes.len();
+        let nodes = self.nodes[first..].iter().chain(&self.nodes[..first]).copied();
+        nodes
+            .filter(|node| found.0.iter().any(|(it, _)| it == node))
+            .min_by_key(|it| !self.leaving.contains(it))
+    }
+}

@@ -1,0 +1,44 @@
+# Recorded groups and one reconciler
+
+## The problem
+
+No record said where a stripe lay. Each holder worked that out from its own pings, and a fragment could be on any stand-in, so a miss asked every member.
+Repair, drains and narrowing were three algorithms, and nine kinds of news started a round. News that was lost [left a chunk without parity](bug-repair-may-miss-a-chunk.md).
+
+## The design
+
+- **Record.** etcd has `stripe → {data, holders, previous}`, and its revision is the epoch. Holder *i* keeps fragment *i*.
+- **Planner.** Each node with drives founds one group: itself and the next hosts, with racks taking turns. The group's first live node writes it by compare-and-swap.
+- **Previous holders** speak for themselves. A node with fragments of a group that does not name it adds itself, and removes itself when it has none.
+  That one rule covers late writes, returning hosts and what format 9 stored. A stripe without a record means the first 24 hosts, which include that format's 16.
+- **Reconciler.** `Target::step` copies, makes or erases one chunk's fragments. A fragment in its place is never erased within an epoch, and a survey counts only nodes that know the asker's epoch.
+  So the guards by which two holders kept from relying on each other are gone.
+- **When.** A pong carries a checksum for each stripe. A pass is due when a group's epoch, lives or checksums differ from those of the last pass.
+- **Slow drives.** A pong also says how long the quickest of the last three writes took. Writers do without one holder that needs 200 ms and eight times as long as all the others.
+- **Repair against eviction.** A holder remembers the age of what it evicted last, and evicts for a repair only if that is more recent. This replaces the flag that said which news had started a round.
+
+## Options
+
+| option | why not |
+|---|---|
+| One planner on the policy coordinator | It needs every host's health in one place. A group's own holders already ping each other |
+| Any fragment on any holder, by a matching | It moves less when a layout's order changes. But two holders with different surveys find different matchings, which needed the guards |
+| Disjoint groups | By counting, 6+2 on 50 hosts has 1,050 fatal triples of 19,600 on a ring, and about 350 when disjoint. But a join then has no place, and one host would take a whole repair. Not built |
+| Groups that never take in a joiner | Its drives would serve one group while its neighbours' serve nine |
+| A drain doubles fragments up, as before | It needs less room: four hosts could be 70% full, and now 62%, by arithmetic. But it left no parity |
+| Writes wait for a new record when a holder is away | etcd may be down. The writer cuts narrower instead, and the reconciler widens later |
+
+## Wrong guesses
+
+- **Pinging the whole horizon.** An idle host sent 3,248 messages at 18 hosts and 3,669 at 36, which a story refused. The planner now stops at the first hosts that suffice.
+- **An isolated planner is harmless.** One that still reached etcd put itself back among the holders, and the others took it out: about 120 writes in 40 s on five hosts. A node that hears under half of the holders now seats only hosts that it hears.
+- **Pacing passes by how long the last one took.** One slow drive made a pass take seconds, and the next waited minutes with a fragment missing. The pause now follows the number of fragments.
+- **A chunk follows the one before it.** Then every fork of a busy prompt wrote to that prompt's group. A fork or a branch now begins in its own host's.
+- **Drives that have just evicted look as if they had room**, if they are small. A writer stayed on its full group, and lost 2 of 32 fragments.
+
+## What was given up
+
+- Stand-ins. A holder with smaller drives than the rest of its group now evicts sooner, although another host has room. Only new chunks turn to another group.
+- Without etcd, no host is replaced.
+- A group widens again when a host returns, which rewrites its chunks a second time.
+- Two sides of a partition that both reach etcd, and both have enough hosts, take turns at a record every few seconds. That costs copies and no data.
