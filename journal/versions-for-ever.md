@@ -3,10 +3,10 @@
 **Problem.** A name must mean one content even after its deletion, since nodes answer from memory while etcd is away. Those names were all in the model's one record, which every edit sends twice.
 A loop of publish, alias and delete therefore grew dearer with each step, and ended with `Full` at 4,000.
 
-| bytes that etcd receives for a step, with two nodes | steps 0 to 100 | 500 to 600 | 2,500 to 3,000 |
+| bytes that etcd receives for a step, with two nodes | steps 0 to 100 | 500 to 600 | 5,500 to 6,000 |
 |---|---|---|---|
-| release 0.1.0 | 29,272 | 197,026 | not run |
-| now | 14,770 | 14,954 | 14,984 |
+| release 0.1.0 | 29,272 | 197,026 | ends at 4,000 |
+| now | 14,770 | 14,954 | 15,062 |
 
 **Design.** A deletion still enters the record. The next edit moves up to 64 deleted versions out of it, each to a key of its own, in the same transaction.
 Whoever adds a name reads the record, then that name's key, and writes only if the record is unchanged. Keys change only with the record, so that is as atomic as before.
@@ -18,7 +18,7 @@ Whoever adds a name reads the record, then that name's key, and writes only if t
 | Forget old names | A paused node or an engine's namespace could then know a name by other contents |
 | Put the keys into backups as they are | Folded back into their model, they need no change of the format, and the check that a backup forgets nothing stays as it was |
 
-Two more things grew with the history. Each listing and scrape read every upload, tombstones included; it now reads the models, and costs 1.3 kB at step 500 and at step 3,000.
+Two more things grew with the history. Each listing and scrape read every upload, tombstones included; it now reads the models, and costs 1,318 bytes at step 500 and 1,358 at step 6,000.
 And each node's watermark held the whole record. It now holds the short one, and looks up the keys of the names that have left it, so it still notices a store that has lost one of those.
 Names that were archived earlier rest on the record's generation and on the signatures of writes.
 

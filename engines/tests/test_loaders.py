@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -80,6 +81,52 @@ def test_a_checkpoint_in_a_subfolder_is_loaded_only_if_it_is_asked_for(publish):
     for loader in (by_transformers, by_vllm):
         assert same(loader(published), FINAL)
         assert same(loader(published, subfolder="checkpoint-500"), EARLIER)
+
+
+def test_the_tensors_of_two_writers_load_as_one_model(cluster, publish):
+    parts = [part | {"config.json": (TINY / "config.json").read_bytes()} for part in halves(FINAL).values()]
+
+    def write(rank):
+        return cluster.connect(rank).publish(
+            "joint", "1", parts[rank], writer=rank, writers=2, attempt="a", timeout=60
+        )
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(write, range(2)))
+
+    for loader in (by_transformers, by_vllm):
+        assert same(loader((cluster.connect(0), "joint", "1")), FINAL)
+
+
+def test_an_earlier_save_does_not_hide_the_tensors_that_were_published_with_it(cluster, publish):
+    client, files = cluster.connect(0), ("config.json", "model.safetensors")
+    client.publish("both", "1", FINAL | {name: (TINY_RETRAINED / name).read_bytes() for name in files})
+
+    for loader in (by_transformers, by_vllm):
+        with pytest.raises(ValueError, match="cannot load version 1"):
+            loader((client, "both", "1"))
+
+
+def test_tensors_of_any_layout_come_back_as_they_were(cluster):
+    client, grid = cluster.connect(0), torch.arange(12.0).reshape(3, 4)
+    tensors = {
+        "parameter": torch.nn.Parameter(grid.bfloat16()),
+        "transposed": grid.T,
+        "column": grid[:, 1],
+        "one of a column": grid[1:2, 1],
+        "expanded": grid[0, 1].expand(5),
+        "scalar": torch.tensor(7),
+        "empty": grid[:0],
+        "mask": grid > 3,
+        "conjugate": torch.complex(grid, grid).conj(),
+    }
+    client.publish("layouts", "1", tensors)
+
+    with client.weights("layouts", "1") as weights:
+        assert same({name: it.torch() for name, it in weights.tensors.items()}, tensors)
+    for odd in (grid.to_sparse(), grid.to("meta"), grid.to(torch.complex128)):
+        with pytest.raises(TypeError, match="odd"):
+            client.publish("layouts", "2", {"odd": odd})
 
 
 def test_a_shard_that_the_index_does_not_name_is_left_out(publish):

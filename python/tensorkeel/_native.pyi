@@ -2,7 +2,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Generic, TypeVar, final
 
-from tensorkeel._types import Buffer, OnProgress, Source, StrPath, Tier
+from tensorkeel._types import Buffer, NewTensor, OnProgress, Source, StrPath, Tier
 from tensorkeel.fetch_limit import FetchLimit
 
 _T_co = TypeVar("_T_co", covariant=True)
@@ -40,7 +40,13 @@ class Client:
     def propose(self, policy: str, proposals: str, timeout: float | None) -> Call[list[dict[str, Any]]]: ...
     def decisions(self, timeout: float | None) -> Call[list[dict[str, Any]]]: ...
     def publish(
-        self, model: str, version: str, source: Source, progress: OnProgress | None, timeout: float | None
+        self,
+        model: str,
+        version: str,
+        source: tuple[Source, list[NewTensor]],
+        writer: tuple[int, int, str] | None,
+        progress: OnProgress | None,
+        timeout: float | None,
     ) -> Call[dict[str, Any]]: ...
     def models(self, timeout: float | None) -> Call[list[dict[str, Any]]]: ...
     def alias(self, model: str, alias: str, version: str | None, timeout: float | None) -> Call[None]: ...

@@ -5,6 +5,7 @@ from typing import Any
 
 from tensorkeel import _native
 from tensorkeel._handles import ClientHandle
+from tensorkeel._publishing import split, writer_of
 from tensorkeel._types import OnProgress, Source, StrPath
 from tensorkeel.cache import Cache
 from tensorkeel.load import Load
@@ -51,17 +52,25 @@ class Client(ClientHandle):
         version: str,
         source: Source,
         *,
+        writer: int | None = None,
+        writers: int | None = None,
+        attempt: str | None = None,
         progress: OnProgress | None = None,
         timeout: float | None = None,
     ) -> dict[str, Any]:
         """Saves a version, and returns its figures once every shard is fsynced on two hosts.
 
-        ``source`` is a folder, a file, an ``s3://bucket/prefix`` or a mapping from names to buffers.
+        ``source`` is a folder, a file, an ``s3://bucket/prefix`` or a mapping from names to buffers,
+        which become files, and to PyTorch's tensors, as in a ``state_dict``.
         ``progress(stage, done_bytes, total_bytes)`` is told of each advance. ``timeout`` bounds each wait for
         progress, not the whole. After any failure the same call resumes. Raises `Conflict` if the version
         holds or held other contents, and `Full` or `Unavailable` if two hosts cannot take it.
+
+        ``writers`` processes can each give a part of one version, with their own ``writer`` from 0 and the
+        same ``attempt``. Each returns once the whole is saved. A restarted trainer names a new attempt.
         """
-        return self._native.publish(model, version, source, progress, timeout).wait()
+        who = writer_of(writer, writers, attempt)
+        return self._native.publish(model, version, split(source), who, progress, timeout).wait()
 
     def models(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """Every version of every model, with its aliases. An unfinished upload has ``saved`` false.

@@ -8,6 +8,7 @@ import struct
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import boto3  # type: ignore[import-untyped]
@@ -116,6 +117,32 @@ def test_an_alias_moves_and_a_version_is_deleted(
         loaded(shared_cluster, model, "1")
     with pytest.raises(tk.Conflict):
         client.publish(model, "1", {"a": b"other contents"})
+
+
+def test_writers_give_tensors_and_files_by_name(
+    shared_cluster: tk.LocalCluster, client: tk.Client, model: str
+) -> None:
+    client.publish(model, "1", checkpoint())
+    with client.weights(model, "1") as first:
+        tensor = first.tensors["w"]
+    parts: list[dict[str, object]] = [{"layer.w": tensor}, {"config.json": b"{}"}, {}]
+
+    def write(rank: int) -> object:
+        writer = shared_cluster.connect(rank % 2)
+        return writer.publish(model, "2", parts[rank], writer=rank, writers=3, attempt="a", timeout=60)[
+            "digest"
+        ]
+
+    with ThreadPoolExecutor(3) as pool:
+        digests = set(pool.map(write, range(3)))
+
+    assert digests == {client.publish(model, "3", parts[0] | parts[1])["digest"]}
+    with client.weights(model, "2") as second:
+        copy = second.tensors["layer.w"]
+        assert (copy.dtype, copy.shape, copy.data) == (tensor.dtype, tensor.shape, tensor.data)
+    for writer, writers, attempt in [(0, 2, None), (None, 2, "a"), (2, 2, "a"), (0, 0, "a"), (0, 1025, "a")]:
+        with pytest.raises(ValueError, match="writers"):
+            client.publish(model, "4", parts[1], writer=writer, writers=writers, attempt=attempt)
 
 
 def test_a_prune_keeps_the_last_versions(client: tk.Client, model: str) -> None:

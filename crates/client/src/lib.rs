@@ -50,7 +50,7 @@ pub use cache::Cache;
 pub use client::{Client, DEFAULT_TIMEOUT};
 #[cfg(feature = "fuzzing")]
 pub use publish::check_safetensors;
-pub use publish::{Progress, Published, Source, Stage};
+pub use publish::{NewTensor, Progress, Published, Source, Stage};
 pub use safetensors::Dtype;
 pub use session::{Committed, Position, Provisional, Session};
 pub use stream::Stream;
@@ -59,6 +59,7 @@ pub use tensorkeel_core::engine::{
     SessionInfo, Tier,
 };
 pub use tensorkeel_core::policy;
+pub use tensorkeel_core::weights::publish::Writer;
 pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};
 pub use tensors::Tensor;
 pub use turn::{Prompt, Turn, TurnStream};

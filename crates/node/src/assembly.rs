@@ -26,7 +26,7 @@ use crate::inspect::Inspector;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::ranks::Ranks;
 use crate::rdma::Cards;
-use crate::saves::{Disk, LastCopies, Saves};
+use crate::saves::{Disk, LastCopies, Saves, Writers};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
 use crate::store::{Memory, Store, Watches};
@@ -128,7 +128,8 @@ async fn serve(
     spawn_local(witnesses::start(links.clone(), directory.clone(), catalog.clone()));
     let known = directory.clone();
     let members = move || known.machine().topology().members().cloned().collect();
-    let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), members);
+    let writers = Writers::start(links.clone(), directory.clone(), clock);
+    let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), writers, members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
     let weights =
         Weights::start(&config, clock, &transport, memory.clone(), saves.clone(), directory.clone());

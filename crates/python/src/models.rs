@@ -8,7 +8,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyMapping, PyString};
 use serde_json::{Value, json};
-use tensorkeel_client::{Bytes, Progress, Source};
+use tensorkeel_client::{Bytes, Name, NewTensor, Progress, Source, Writer};
 use tensorkeel_core::weights::{Upload, UploadState};
 
 use crate::arguments::{Count, Timeout, bytes_of};
@@ -16,17 +16,25 @@ use crate::call::Call;
 use crate::client::{Client, Json};
 use crate::errors::OrRaise;
 
+/// A name, a dtype of safetensors, a shape and a buffer.
+type GivenTensor<'py> = (String, String, Vec<usize>, Bound<'py, PyAny>);
+
 #[pymethods]
 impl Client {
     fn publish(
         &self,
         model: String,
         version: String,
-        source: &Bound<'_, PyAny>,
+        source: (Bound<'_, PyAny>, Vec<GivenTensor<'_>>),
+        writer: Option<(Count, Count, String)>,
         progress: Option<Py<PyAny>>,
         timeout: Timeout,
     ) -> PyResult<Call> {
-        let (client, (source, borrowed)) = (self.within(timeout)?, source_of(source)?);
+        let (client, (source, borrowed)) = (self.within(timeout)?, source_of(&source.0, source.1)?);
+        let writer = writer.map(|(Count(index), Count(count), attempt)| {
+            Name::new(&attempt).map(|attempt| Writer { index, count, attempt })
+        });
+        let writer = writer.transpose().or_raise()?;
         let (abort, aborted) = oneshot::channel();
         let mut abort = Some(abort);
         // A call is polled by the thread that made it, so the callback runs there too.
@@ -38,7 +46,7 @@ impl Client {
             }
         };
         let publish = async move {
-            let publishing = Box::pin(client.publish_with(&model, &version, source, observer));
+            let publishing = Box::pin(client.publish_as(writer, &model, &version, source, observer));
             let published = match select(aborted, publishing).await {
                 Either::Left((Ok(error), _)) => return Err(error),
                 Either::Left((Err(_), publishing)) => publishing.await,
@@ -95,12 +103,14 @@ impl Client {
 }
 
 /// The second result is for [`Call::borrowing`].
-fn source_of(object: &Bound<'_, PyAny>) -> PyResult<(Source, Vec<Bytes>)> {
+fn source_of(object: &Bound<'_, PyAny>, given: Vec<GivenTensor<'_>>) -> PyResult<(Source, Vec<Bytes>)> {
     if let Ok(text) = object.cast::<PyString>() {
         return Ok((Source::parse(text.to_str()?), Vec::new()));
     }
     let Ok(mapping) = object.cast::<PyMapping>() else {
-        let wrong = |_| PyTypeError::new_err("a source is a path, a URL, or a mapping from names to buffers");
+        let wrong = |_| {
+            PyTypeError::new_err("a source is a path, a URL, or a mapping from names to buffers or tensors")
+        };
         return Ok((Source::Path(object.extract::<PathBuf>().map_err(wrong)?), Vec::new()));
     };
     let mut buffers = Vec::new();
@@ -108,8 +118,15 @@ fn source_of(object: &Bound<'_, PyAny>) -> PyResult<(Source, Vec<Bytes>)> {
         let (name, buffer): (String, Bound<'_, PyAny>) = item.extract()?;
         buffers.push((name, bytes_of(&buffer)?));
     }
-    let borrowed = buffers.iter().map(|(_, bytes)| bytes.clone()).collect();
-    Ok((Source::Buffers(buffers), borrowed))
+    let mut tensors = Vec::new();
+    for (name, dtype, shape, data) in given {
+        let dtype = serde_json::from_value(dtype.as_str().into());
+        let dtype = dtype.map_err(|error| PyTypeError::new_err(format!("the dtype of {name}: {error}")))?;
+        tensors.push(NewTensor { name, dtype, shape, data: bytes_of(&data)? });
+    }
+    let borrowed =
+        buffers.iter().map(|(_, bytes)| bytes).chain(tensors.iter().map(|it| &it.data)).cloned().collect();
+    Ok((Source::Tensors(tensors, buffers), borrowed))
 }
 
 fn describe<const N: usize>(upload: &Upload, more: [(&str, Value); N]) -> Value {

@@ -5,6 +5,7 @@ from typing import Any
 
 from tensorkeel import _native
 from tensorkeel._handles import ClientHandle
+from tensorkeel._publishing import split, writer_of
 from tensorkeel._types import OnProgress, Source, StrPath
 from tensorkeel.aio._loop import complete
 from tensorkeel.aio.cache import Cache
@@ -38,11 +39,15 @@ class Client(ClientHandle):
         version: str,
         source: Source,
         *,
+        writer: int | None = None,
+        writers: int | None = None,
+        attempt: str | None = None,
         progress: OnProgress | None = None,
         timeout: float | None = None,
     ) -> dict[str, Any]:
         """See `tensorkeel.Client.publish`."""
-        return await complete(self._native.publish(model, version, source, progress, timeout))
+        who = writer_of(writer, writers, attempt)
+        return await complete(self._native.publish(model, version, split(source), who, progress, timeout))
 
     async def models(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """See `tensorkeel.Client.models`."""

@@ -93,6 +93,11 @@ def check_shards(weights: tk.Weights, shards: Sequence[str]) -> None:
     """Raises `ValueError` unless they are safetensors, and agree in the tensors that several have."""
     if not shards or not all(shard.endswith(".safetensors") for shard in shards):
         raise ValueError(f"tensorkeel cannot load version {weights.version}: its model is not in safetensors")
+    left_out = {name for name in _top_shards(weights) if name.startswith("tensor-")} - set(shards)
+    if left_out and "/" not in shards[0]:
+        raise ValueError(
+            f"tensorkeel cannot load version {weights.version}: {shards[0]} would hide {min(left_out)}"
+        )
     seen: dict[str, tuple[str, object]] = {}
     for shard in shards:
         for name, tensor in _tensors_in(weights.shards[shard]).items():
@@ -156,6 +161,10 @@ def _fill_mirror(root: Path, weights: tk.Weights, scratch: Path) -> None:
             file.parent.mkdir(parents=True, exist_ok=True)
             with suppress(ValueError):  # It is missed if it is needed.
                 file.write_bytes(hollow(weights.shards[name]))
+    # Tensors that were published by name have a shard each, which transformers finds only through an index.
+    named = {file.stem.removeprefix("tensor-"): file.name for file in scratch.glob("tensor-*.safetensors")}
+    if named and not (file := scratch / "model.safetensors.index.json").exists():
+        file.write_text(json.dumps({"weight_map": named}))
     # vLLM takes an index without metadata, and transformers would not.
     for file in scratch.rglob("*.safetensors.index*.json"):
         with suppress(ValueError, TypeError):

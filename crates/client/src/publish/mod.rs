@@ -5,6 +5,7 @@
 
 mod header;
 mod source;
+mod tensor;
 
 #[cfg(feature = "fuzzing")]
 pub use header::check_safetensors;
@@ -14,7 +15,7 @@ use std::io;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step, socket_beside};
+use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step, Writer, socket_beside};
 use tensorkeel_core::weights::{Blob, BlobHasher, Manifest, Shard, Upload};
 use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,6 +23,7 @@ use tokio::net::UnixStream;
 
 use self::source::Entry;
 pub use self::source::Source;
+pub use self::tensor::NewTensor;
 use crate::Client;
 
 /// These bound a publish's memory, to about twenty pieces of a source.
@@ -88,6 +90,26 @@ impl Client {
         source: Source,
         observer: impl FnMut(Progress) + Send,
     ) -> Result<Published> {
+        self.publish_as(None, model, version, source, observer).await
+    }
+
+    /// As [`Self::publish_with`]. For a `writer`, `source` is its part of the version, which may be empty.
+    ///
+    /// Each writer returns once the whole version is saved. Several may give the same shard, with the same contents.
+    /// One that gives up gets [`Error::Unconfirmed`], since the others may still finish.
+    pub async fn publish_as(
+        &self,
+        writer: Option<Writer>,
+        model: &str,
+        version: &str,
+        source: Source,
+        observer: impl FnMut(Progress) + Send,
+    ) -> Result<Published> {
+        writer.iter().try_for_each(Writer::check)?;
+        let writer = writer.filter(|writer| writer.count > 1);
+        let is_joint = writer.is_some();
+        let manifest_of =
+            |shards: Vec<Shard>| (!is_joint || !shards.is_empty()).then(|| Manifest::new(shards)).transpose();
         let (model, version) = (model.parse()?, version.parse()?);
         let deadline = self.deadline();
         let entries = deadline.bound("listing the source", source.list(deadline.timeout)).await??;
@@ -96,7 +118,7 @@ impl Client {
             name: entry.name.clone(),
             blob: Blob { len: entry.len, ..Blob::of(&[]) },
         };
-        let total_bytes = Manifest::new(entries.iter().map(unhashed).collect())?.bytes();
+        let total_bytes = manifest_of(entries.iter().map(unhashed).collect())?.map_or(0, |it| it.bytes());
         let meter = Mutex::new((Progress { stage: Stage::Hashing, done_bytes: 0, total_bytes }, observer));
         let publisher = Publisher { client: self, meter };
 
@@ -107,12 +129,16 @@ impl Client {
             protocol: self.connection(self.deadline()).await?.welcome.protocol,
             model,
             version,
-            manifest: Manifest::new(shards)?.encode().into(),
+            manifest: manifest_of(shards)?.map(|it| it.encode()).unwrap_or_default().into(),
+            writer,
         };
 
         let mut confirmed = false;
         match publisher.save(offer, entries, &mut confirmed).await {
             Err(Error::Unavailable(text)) if confirmed => Err(Error::Unconfirmed(text)),
+            Err(Error::Unavailable(text)) if is_joint => {
+                Err(Error::Unconfirmed(format!("{text}; another writer may be missing or stuck")))
+            }
             outcome => outcome,
         }
     }
@@ -164,12 +190,9 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
         let socket = &mut connection.0;
         self.send(socket, offer.protocol, &offer).await?;
         self.advance(Stage::Saving, |_| 0);
-        let (manifest, mut sent_bytes) = (Blob::of(&offer.manifest), 0);
+        let mut sent_bytes = 0;
         loop {
             match self.on_socket(receive(socket, offer.protocol)).await? {
-                Step::Send(blob) if blob == manifest => {
-                    self.on_socket(socket.write_all(&offer.manifest)).await?
-                }
                 Step::Send(blob) => {
                     let stray =
                         || Error::Invalid(format!("the node asked for {blob:?}, which was not offered"));

@@ -16,7 +16,7 @@ use object_store::{BackoffConfig, GetOptions, ObjectMeta, ObjectStore, RetryConf
 use tensorkeel_core::weights::{MAX_SHARDS, ShardName};
 use tensorkeel_core::{Error, Result};
 
-use super::blocking;
+use super::{NewTensor, blocking};
 
 const PIECE_BYTES: u64 = 4 << 20;
 /// A request is signed once for all its retries, and temporary credentials may have only five minutes left.
@@ -33,6 +33,8 @@ pub enum Source {
     Url(String),
     /// Shards in memory, by name.
     Buffers(Vec<(String, Bytes)>),
+    /// Tensors, each of which becomes the shard `tensor-NAME.safetensors`, and other shards as in [`Self::Buffers`].
+    Tensors(Vec<NewTensor>, Vec<(String, Bytes)>),
 }
 
 /// One file of a source.
@@ -47,7 +49,8 @@ pub(super) struct Entry {
 enum Origin {
     File(PathBuf, Stamp),
     Object(Arc<AmazonS3>, Arc<ObjectMeta>),
-    Memory(Bytes),
+    /// One after the other, so that a header needs no copy of what follows it.
+    Memory(Bytes, Bytes),
 }
 
 /// Tells a file from what it was before a write, and from another that has taken its name.
@@ -75,12 +78,8 @@ impl Source {
         match self {
             Self::Path(path) => blocking(move || list_path(&path)).await,
             Self::Url(url) => list_url(&url, timeout).await,
-            Self::Buffers(buffers) => {
-                let entry = |(name, bytes): (String, Bytes)| {
-                    Ok(Entry { name: name.parse()?, len: bytes.len() as u64, origin: Origin::Memory(bytes) })
-                };
-                buffers.into_iter().map(entry).collect()
-            }
+            Self::Buffers(buffers) => list_memory(Vec::new(), buffers),
+            Self::Tensors(tensors, buffers) => list_memory(tensors, buffers),
         }
     }
 }
@@ -98,7 +97,9 @@ impl Entry {
     pub(super) async fn read(self, range: Range<u64>) -> Result<Bytes> {
         let len = (range.end - range.start) as usize;
         let bytes = match self.origin {
-            Origin::Memory(bytes) => Some(bytes.slice(range.start as usize..range.end as usize)),
+            Origin::Memory(head, body) => {
+                Some(read_memory(&head, &body, range.start as usize..range.end as usize))
+            }
             Origin::Object(store, listed) => read_object(&store, &listed, range).await?,
             Origin::File(path, listed) => {
                 let read = move || read_file(&path, listed, range).map_err(|error| unreadable(&path, error));
@@ -108,6 +109,23 @@ impl Entry {
         let changed = || Error::Invalid(format!("{} changed while it was being published", self.name));
         bytes.filter(|bytes| bytes.len() == len).ok_or_else(changed)
     }
+}
+
+fn list_memory(tensors: Vec<NewTensor>, buffers: Vec<(String, Bytes)>) -> Result<Vec<Entry>> {
+    let entry = |name, head: Bytes, body: Bytes| Entry {
+        name,
+        len: (head.len() + body.len()) as u64,
+        origin: Origin::Memory(head, body),
+    };
+    let tensors = tensors.into_iter().map(|it| Ok(entry(it.shard_name()?, it.header()?, it.data)));
+    tensors
+        .chain(buffers.into_iter().map(|(name, bytes)| Ok(entry(name.parse()?, Bytes::new(), bytes))))
+        .collect()
+}
+
+fn read_memory(head: &Bytes, body: &Bytes, Range { start, end }: Range<usize>) -> Bytes {
+    let of_body = body.slice(start.saturating_sub(head.len())..end.saturating_sub(head.len()));
+    if start >= head.len() { of_body } else { [&head[start..end.min(head.len())], &of_body].concat().into() }
 }
 
 /// `None` if the file has changed.

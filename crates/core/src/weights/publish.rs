@@ -10,8 +10,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, MAX_MANIFEST_BYTES, ModelName, Upload, VersionName};
-use crate::{Protocol, Result};
+use crate::{Error, Name, Protocol, Result};
 
+/// The most processes that publish one version together.
+pub const MAX_WRITERS: u32 = 1024;
 /// The longest frame on a publisher's connection.
 pub const MAX_FRAME_BYTES: usize = MAX_MANIFEST_BYTES as usize + 1024;
 
@@ -31,8 +33,38 @@ pub struct Offer {
     pub model: ModelName,
     /// Which version.
     pub version: VersionName,
-    /// From [`super::Manifest::encode`].
+    /// From [`super::Manifest::encode`]. One of several writers lists only its own shards, and gives no bytes if it has none.
     pub manifest: Bytes,
+    /// Which writer this is, if there are several.
+    pub writer: Option<Writer>,
+}
+
+/// One of the processes that publish a version together, each with some of its shards.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    /// Its number, from 0.
+    pub index: u32,
+    /// How many there are.
+    pub count: u32,
+    /// The same for all of them, and different for those that replace them after a crash.
+    pub attempt: Name,
+}
+
+impl Writer {
+    /// Refuses numbers that make no sense.
+    pub fn check(&self) -> Result<()> {
+        let Self { index, count, .. } = *self;
+        if !(1..=MAX_WRITERS).contains(&count) {
+            return Err(Error::Invalid(format!("a version has 1 to {MAX_WRITERS} writers, not {count}")));
+        }
+        if index >= count {
+            return Err(Error::Invalid(format!(
+                "the writers are numbered from 0 to {}, not {index}",
+                count - 1
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// What the node tells a publisher.

@@ -2,8 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step};
-use tensorkeel_core::weights::{Blob, Upload};
+use tensorkeel_core::weights::{Blob, CHUNK_BYTES, Upload};
 use tensorkeel_core::{Protocol, Result, frame};
 use tensorkeel_protocol::saving::COPIES;
 
@@ -31,6 +31,8 @@ struct Shared {
     /// Over all copies.
     done_bytes: AtomicU64,
     broken: AtomicBool,
+    /// The node supplies it, since one of several writers does not know it.
+    manifest: OnceLock<(Blob, Vec<u8>)>,
 }
 
 struct Line {
@@ -49,8 +51,23 @@ impl Feed {
         let body = line.read_frame()?;
         line.protocol = frame::first(&body).map_err(io::Error::other)?;
         let offer = line.protocol.decode(&body).map_err(io::Error::other)?;
-        let shared = Shared { line: Mutex::new(line), done_bytes: 0.into(), broken: false.into() };
+        let shared = Shared {
+            line: Mutex::new(line),
+            done_bytes: 0.into(),
+            broken: false.into(),
+            manifest: OnceLock::new(),
+        };
         Ok((Self(Arc::new(shared)), offer))
+    }
+
+    /// Keeps the version's encoded manifest for the holders, and returns its blob.
+    pub(super) fn keep_manifest(&self, bytes: Vec<u8>) -> Blob {
+        self.0.manifest.get_or_init(|| (Blob::of(&bytes), bytes)).0
+    }
+
+    /// How far all copies have come. It does not block.
+    pub(super) fn done_bytes(&self) -> u64 {
+        self.0.done_bytes.load(Ordering::Relaxed)
     }
 
     /// Whether the publisher has gone. It does not block.
@@ -102,17 +119,20 @@ impl Asker for Feed {
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
         let mut line = self.0.line.lock();
         self.checked(Ok(()))?;
+        if let Some((_, manifest)) = self.0.manifest.get().filter(|(it, _)| *it == blob) {
+            return manifest.chunks(CHUNK_BYTES).try_for_each(sink);
+        }
         self.checked(line.send(&Step::Send(blob)))?;
         // Even if the sink fails, all of the blob is read, so that the connection stays in step.
         let mut sunk = Ok(());
         let pass_on = |chunk: &[u8]| {
+            self.0.done_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
             if sunk.is_ok() {
                 sunk = sink(chunk);
             }
             Ok(())
         };
         self.checked(each_chunk(blob, |_, chunk| line.socket.read_exact(chunk), pass_on))?;
-        self.0.done_bytes.fetch_add(blob.len, Ordering::Relaxed);
         sunk
     }
 }
@@ -157,7 +177,12 @@ mod tests {
         let (socket, _frozen) = UnixStream::pair().unwrap();
         socket.set_write_timeout(Some(PROGRESS_INTERVAL)).unwrap();
         let line = Line { socket, protocol: Protocol::NEWEST, reported: Instant::now() };
-        let shared = Shared { line: Mutex::new(line), done_bytes: 0.into(), broken: false.into() };
+        let shared = Shared {
+            line: Mutex::new(line),
+            done_bytes: 0.into(),
+            broken: false.into(),
+            manifest: OnceLock::new(),
+        };
         let mut feed = Feed(Arc::new(shared));
 
         for _ in 0..100_000 {

@@ -22,6 +22,7 @@ mod salvage;
 #[cfg(test)]
 mod tests;
 mod wire;
+mod writers;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -51,6 +52,7 @@ use self::order::{Asker, Holding, Keep, Refusal};
 use self::repairer::Repairer;
 pub(crate) use self::repairer::Tally;
 use self::replica_writer::ReplicaWriter;
+pub(crate) use self::writers::Writers;
 use crate::Config;
 use crate::engines::Listener;
 
@@ -60,6 +62,7 @@ const CONCURRENT_PINGS: usize = 16;
 pub(crate) struct Saves {
     replica_writer: ReplicaWriter,
     models: Models,
+    writers: Rc<Writers>,
     members: Box<dyn Fn() -> Vec<Member>>,
     members_changed: Notify,
     tally: Cell<Tally>,
@@ -78,6 +81,7 @@ impl Saves {
         disk: Arc<Disk>,
         catalog: Catalog,
         streams: Streams,
+        writers: Rc<Writers>,
         members: impl Fn() -> Vec<Member> + 'static,
     ) -> io::Result<Rc<Self>> {
         // SAFETY: ignoring a signal installs no handler. A limit on file size then fails a write, not the node.
@@ -93,6 +97,7 @@ impl Saves {
         let saves = Rc::new(Self {
             replica_writer,
             models: Models::new(catalog),
+            writers,
             members: Box::new(members),
             members_changed: Notify::new(),
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs, unrecorded: None }),

@@ -3,29 +3,36 @@
 //! It works in rounds. Each reads the upload's placement groups afresh, and saves whatever is missing or no longer has two
 //! copies that count. So a first attempt, a resumed one, a repeat of a finished one and two at once are all the
 //! same code, and a holder that fails or restarts along the way costs one more round.
+//!
+//! Several writers first agree on the manifest. Each then saves only its share of the same upload, and any may commit it.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::Shipment;
-use tensorkeel_core::weights::publish::Offer;
+use tensorkeel_core::weights::publish::{MAX_WRITERS, Offer};
 use tensorkeel_core::weights::{
-    Blob, Manifest, Model, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
+    Blob, Manifest, Model, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
+    VersionName,
 };
 use tensorkeel_core::{Error, Member, NodeId, Protocols, Result};
-use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Planned, Safeguard, plan_placement_groups};
+use tensorkeel_protocol::saving::{
+    COPIES, Edit, Hosts, Part, Planned, Safeguard, Share, plan_placement_groups,
+};
 use tokio::net::UnixStream;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
 use tracing::{debug, info, warn};
 
 use super::feed::Feed;
 use super::models::failed;
-use super::order::{Keep, Refusal};
+use super::order::{Asker, Keep, Refusal};
 use super::{Saves, blocking};
 use crate::engines::Listener;
 
@@ -36,10 +43,20 @@ const CONCURRENT_PLACEMENT_GROUPS: usize = 4;
 const MAX_ROUNDS: usize = 64;
 /// The wait after a round that went wrong, in which this node's list of members can catch up.
 const SETBACK_PAUSE: Duration = Duration::from_millis(100);
+/// All the writers of a version that wait for the last one read its records once in this time.
+const WAITING_PAUSE: Duration = Duration::from_millis(10);
+
+/// Bounds the publishers that are at work, and the writers that may be waiting for others.
+#[derive(Clone)]
+struct Seats {
+    working: Arc<Semaphore>,
+    writers: Arc<Semaphore>,
+}
 
 pub(super) async fn accept(saves: Rc<Saves>, listener: Listener) {
-    let seats = std::sync::Arc::new(Semaphore::new(MAX_PUBLISHERS));
-    while let Ok(seat) = seats.clone().acquire_owned().await {
+    let [working, writers] = [MAX_PUBLISHERS, MAX_WRITERS as usize].map(|it| Arc::new(Semaphore::new(it)));
+    let seats = Seats { working, writers };
+    while let Ok(seat) = seats.working.clone().acquire_owned().await {
         let Ok((socket, caller)) = listener.accept().await else {
             tokio::time::sleep(SETBACK_PAUSE).await;
             continue;
@@ -48,21 +65,25 @@ pub(super) async fn accept(saves: Rc<Saves>, listener: Listener) {
             debug!(%error, "refused a publisher");
             continue;
         }
-        let saves = saves.clone();
+        let (saves, seats) = (saves.clone(), seats.clone());
         spawn_local(async move {
-            if let Err(error) = serve(&saves, socket).await {
+            if let Err(error) = serve(&saves, socket, &seats, seat).await {
                 info!(%error, "lost a publisher");
             }
-            drop(seat);
         });
     }
 }
 
-async fn serve(saves: &Saves, socket: UnixStream) -> io::Result<()> {
+async fn serve(
+    saves: &Saves,
+    socket: UnixStream,
+    seats: &Seats,
+    seat: OwnedSemaphorePermit,
+) -> io::Result<()> {
     let socket = socket.into_std()?;
     let (feed, offer) = blocking(|| Feed::accept(socket)).await?;
     let (model, version) = (offer.model.clone(), offer.version.clone());
-    let outcome = async { Publish::begin(saves, feed.clone(), offer).await?.finish().await }.await;
+    let outcome = publish(saves, feed.clone(), offer, seats, seat).await;
     match &outcome {
         Ok(upload) => info!(%model, %version, upload.bytes, "saved a version"),
         Err(error) => warn!(%model, %version, %error, "a publish failed"),
@@ -70,11 +91,47 @@ async fn serve(saves: &Saves, socket: UnixStream) -> io::Result<()> {
     blocking(move || feed.finish(outcome)).await
 }
 
+async fn publish(
+    saves: &Saves,
+    feed: Feed,
+    offer: Offer,
+    seats: &Seats,
+    seat: OwnedSemaphorePermit,
+) -> Result<Upload> {
+    let Offer { protocol, model, version, manifest, writer } = offer;
+    if !Protocols::OURS.contains(protocol) {
+        return Err(Error::Invalid(format!("the node speaks {}, not {}", Protocols::OURS, protocol.0)));
+    }
+    let (is_empty, manifest) = (manifest.is_empty(), blocking(move || Manifest::decode(&manifest)).await);
+    let Some(writer) = writer else {
+        let share = Share { manifest: manifest?, others: BTreeSet::new() };
+        return Publish::begin(saves, feed, &model, &version, share, (0, 1)).await?.finish(None).await;
+    };
+    // Otherwise the writers that wait would keep out those for which they wait.
+    drop(seat);
+    let _seat = seats
+        .writers
+        .try_acquire()
+        .map_err(|_| Error::Full(format!("this node has {MAX_WRITERS} writers already")))?;
+    let (place, shards) =
+        ((writer.index, writer.count), if is_empty { Vec::new() } else { manifest?.shards().to_vec() });
+    writer.check()?;
+    let part = Part { model, version, writer, shards, done_bytes: 0 };
+    let share = saves.writers.meet(saves, &part, feed.clone()).await?;
+    let begin = Publish::begin(saves, feed.clone(), &part.model, &part.version, share, place);
+    tokio::select! {
+        outcome = async { begin.await?.finish(Some(&seats.working)).await } => outcome,
+        never = saves.writers.stay(&part, feed) => never,
+    }
+}
+
 struct Publish<'a> {
     saves: &'a Saves,
     feed: Feed,
     upload: Upload,
-    manifest: Manifest,
+    share: Share,
+    /// Which writer this is, and of how many.
+    place: (u32, u32),
     /// The placement groups of the model's other versions.
     earlier: Vec<PlacementGroup>,
     /// Placement groups for which this publish has had receipts.
@@ -88,13 +145,16 @@ struct Publish<'a> {
 }
 
 impl<'a> Publish<'a> {
-    async fn begin(saves: &'a Saves, feed: Feed, offer: Offer) -> Result<Self> {
-        let Offer { protocol, model: name, version, manifest } = offer;
-        if !Protocols::OURS.contains(protocol) {
-            return Err(Error::Invalid(format!("the node speaks {}, not {}", Protocols::OURS, protocol.0)));
-        }
-        let (blob, manifest) = blocking(move || (Blob::of(&manifest), Manifest::decode(&manifest))).await;
-        let manifest = manifest?;
+    async fn begin(
+        saves: &'a Saves,
+        feed: Feed,
+        name: &ModelName,
+        version: &VersionName,
+        share: Share,
+        place: (u32, u32),
+    ) -> Result<Self> {
+        let keeper = feed.clone();
+        let (blob, share) = blocking(move || (keeper.keep_manifest(share.manifest.encode()), share)).await;
         if saves.hosts(&BTreeSet::new()).choose([], 0).is_none() {
             return Err(Error::Unavailable(format!(
                 "saving weights takes {COPIES} hosts, and the cluster has fewer"
@@ -113,22 +173,24 @@ impl<'a> Publish<'a> {
                 model: name.clone(),
                 version: version.clone(),
                 manifest: blob,
-                shards: manifest.shards().len() as u32,
-                bytes: manifest.bytes(),
+                shards: share.manifest.shards().len() as u32,
+                bytes: share.manifest.bytes(),
                 state: UploadState::Open,
             }))
         };
-        let mut model = saves.models.edit(&name, intent, &[]).await.map_err(invisible)?.unwrap_or_default();
-        let upload = model.versions.remove(&version).filter(|upload| upload.manifest == blob);
+        let mut model = saves.models.edit(name, intent, &[]).await.map_err(invisible)?.unwrap_or_default();
+        let upload = model.versions.remove(version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
         let (verified, refusals, no_room, first_copy) = Default::default();
-        Ok(Self { saves, feed, upload, manifest, earlier, verified, refusals, no_room, first_copy })
+        Ok(Self { saves, feed, upload, share, place, earlier, verified, refusals, no_room, first_copy })
     }
 
-    async fn finish(self) -> Result<Upload> {
+    /// A publisher that has no seat takes one of `seats` while it saves.
+    async fn finish(self, seats: Option<&Semaphore>) -> Result<Upload> {
         let Upload { id, model, version, .. } = &self.upload;
-        for _ in 0..MAX_ROUNDS {
+        let mut rounds = 0;
+        while rounds < MAX_ROUNDS {
             let shipment = self.saves.models.shipment(*id).await?;
             let Some(shipment) = shipment.filter(|it| it.upload.state != UploadState::Deleted) else {
                 let what = format!("{model}@{version} was deleted or replaced while it was being published");
@@ -136,6 +198,13 @@ impl<'a> Publish<'a> {
             };
             let (hosts, mut smooth) = (self.hosts(), true);
             let work = self.outstanding(&shipment, &hosts);
+            if work.is_empty() && self.awaits_others(&shipment, &hosts) {
+                self.feed.clone().waiting().map_err(|_| publisher_left())?;
+                tokio::time::sleep(WAITING_PAUSE * self.place.1).await;
+                continue;
+            }
+            rounds += 1;
+            let _seat = OptionFuture::from(seats.map(Semaphore::acquire)).await;
             if work.is_empty() {
                 match self.commit(&shipment, &hosts).await? {
                     Some(upload) => return Ok(upload),
@@ -155,19 +224,37 @@ impl<'a> Publish<'a> {
         Err(self.too_few_hosts())
     }
 
-    /// The placement groups that are missing, that this publish has not yet verified, or that have lost a copy.
+    /// Whether the version is not yet saved, and other writers have yet to make two copies of something.
+    fn awaits_others(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> bool {
+        let sound = placement_groups.iter().filter(|it| hosts.counted(it).len() == COPIES);
+        let (all_are_sound, blobs) =
+            (sound.clone().count() == placement_groups.len(), sound.flat_map(|it| it.blobs.iter().copied()));
+        upload.state == UploadState::Open && !(all_are_sound && self.share.others.is_subset(&blobs.collect()))
+    }
+
+    /// Its own placement groups that are missing, that this publish has not yet verified, or that have lost a copy.
     fn outstanding(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> Vec<Planned> {
         let (me, verified) = (self.saves.replica_writer.me.key, self.verified.borrow());
         let doubtful = |placement_group: &&PlacementGroup| {
             !verified.contains(&placement_group.id) || hosts.counted(placement_group).len() < COPIES
         };
-        let again = placement_groups.iter().filter(doubtful).map(|placement_group| Planned {
+        let is_own =
+            |it: &&PlacementGroup| it.blobs.first().is_none_or(|blob| !self.share.others.contains(blob));
+        let indexes = (self.place.0..).step_by(self.place.1 as usize);
+        let again = placement_groups.iter().filter(is_own).filter(doubtful).map(|placement_group| Planned {
             placement_group: placement_group.clone(),
             preferred: hosts.preferred(placement_group, me),
             seed: upload.id.0,
         });
         again
-            .chain(plan_placement_groups(upload.id, &self.manifest, placement_groups, &self.earlier, me))
+            .chain(plan_placement_groups(
+                upload.id,
+                &self.share,
+                indexes,
+                placement_groups,
+                &self.earlier,
+                me,
+            ))
             .collect()
     }
 
@@ -277,7 +364,7 @@ impl<'a> Publish<'a> {
     }
 
     fn changed(&self, blob: Blob) -> Error {
-        let shard = self.manifest.shards().iter().find(|shard| shard.blob == blob);
+        let shard = self.share.manifest.shards().iter().find(|shard| shard.blob == blob);
         let name = shard.map_or("the manifest", |shard| shard.name.as_str());
         Error::Invalid(format!("{name} changed while it was being published"))
     }
@@ -297,6 +384,6 @@ fn invisible(error: Error) -> Error {
     }
 }
 
-fn publisher_left() -> Error {
+pub(super) fn publisher_left() -> Error {
     Error::Unavailable("the publisher left".into())
 }

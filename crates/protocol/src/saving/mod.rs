@@ -5,10 +5,12 @@
 
 mod edit;
 mod holders;
+mod meetings;
 mod placement_groups;
 mod safeguard;
 
 pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
 pub use holders::{COPIES, Hosts, receivers};
+pub use meetings::{Meetings, Part, Share};
 pub use placement_groups::{Planned, plan_placement_groups};
 pub use safeguard::Safeguard;

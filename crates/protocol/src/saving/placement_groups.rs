@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tensorkeel_core::NodeKey;
-use tensorkeel_core::weights::{Blob, Manifest, PlacementGroup, PlacementGroupId, UploadId};
+use tensorkeel_core::weights::{Blob, PlacementGroup, PlacementGroupId, UploadId};
 
+use super::Share;
 use super::holders::mix;
 
 const MAX_PLACEMENT_GROUP_BLOBS: usize = 512;
@@ -26,13 +27,15 @@ pub struct Planned {
     pub seed: u64,
 }
 
-/// Placement groups for every blob of `manifest` that the `saved` placement groups of `upload` lack.
+/// Placement groups for every blob of `share` that the `saved` placement groups of `upload` lack.
 ///
 /// A blob that is in one of the `earlier` placement groups, of other uploads, goes to the nodes that have it already. The
 /// first stripe of the rest stays on `publisher`, which spares sending one of its copies.
+/// The groups take the free ones of `indexes`, which no other writer has.
 pub fn plan_placement_groups(
     upload: UploadId,
-    manifest: &Manifest,
+    share: &Share,
+    indexes: impl Iterator<Item = u32>,
     saved: &[PlacementGroup],
     earlier: &[PlacementGroup],
     publisher: NodeKey,
@@ -46,7 +49,8 @@ pub fn plan_placement_groups(
 
     let mut groups = BTreeMap::<(Vec<NodeKey>, u64), Vec<Blob>>::new();
     let mut new_bytes = 0;
-    for blob in manifest.shards().iter().map(|shard| shard.blob) {
+    for blob in share.manifest.shards().iter().map(|shard| shard.blob).filter(|it| !share.others.contains(it))
+    {
         let place = if let Some(placement_group) = held.get(&blob) {
             let holders: BTreeSet<_> = placement_group.holders.iter().map(|id| id.key).collect();
             (holders.into_iter().collect(), 0)
@@ -62,7 +66,7 @@ pub fn plan_placement_groups(
     }
 
     let taken: BTreeSet<u32> = saved.iter().map(|placement_group| placement_group.id.index).collect();
-    let mut indexes = (0..).filter(|index| !taken.contains(index));
+    let mut indexes = indexes.filter(|index| !taken.contains(index));
     let mut plan = Vec::new();
     for ((preferred, stripe), blobs) in groups {
         for (blobs, index) in split(blobs).into_iter().zip(&mut indexes) {
@@ -98,43 +102,44 @@ fn split(blobs: Vec<Blob>) -> Vec<Vec<Blob>> {
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::weights::Shard;
+    use tensorkeel_core::weights::{Manifest, Shard};
     use tensorkeel_core::{Incarnation, NodeId};
 
     use super::*;
 
     const PUBLISHER: NodeKey = NodeKey(1);
 
-    fn manifest(contents: impl IntoIterator<Item = u32>, len: u64) -> Manifest {
+    fn whole(contents: impl IntoIterator<Item = u32>, len: u64) -> Share {
         let shard = |(place, content): (usize, u32)| Shard {
             name: format!("{place:05}").parse().unwrap(),
             blob: Blob { len, ..Blob::of(&content.to_le_bytes()) },
         };
-        Manifest::new(contents.into_iter().enumerate().map(shard).collect()).unwrap()
+        let manifest = Manifest::new(contents.into_iter().enumerate().map(shard).collect()).unwrap();
+        Share { manifest, others: BTreeSet::new() }
     }
 
     #[test]
     fn a_large_model_is_striped_and_resumes_as_it_began() {
-        let manifest = manifest(0..2000, 235_000_000);
-        let plan = plan_placement_groups(UploadId(1), &manifest, &[], &[], PUBLISHER);
+        let share = whole(0..2000, 235_000_000);
+        let plan = plan_placement_groups(UploadId(1), &share, 0.., &[], &[], PUBLISHER);
         assert_eq!(plan.iter().map(|planned| planned.placement_group.blobs.len()).sum::<usize>(), 2000);
         assert!(plan.iter().all(|planned| planned.placement_group.blobs.len() <= 4));
         assert_eq!(plan.iter().map(|planned| planned.seed).collect::<BTreeSet<_>>().len(), 14);
 
         let saved: Vec<_> = plan.iter().step_by(2).map(|planned| planned.placement_group.clone()).collect();
         let rest: Vec<_> = plan.into_iter().skip(1).step_by(2).collect();
-        assert_eq!(plan_placement_groups(UploadId(1), &manifest, &saved, &[], PUBLISHER), rest);
+        assert_eq!(plan_placement_groups(UploadId(1), &share, 0.., &saved, &[], PUBLISHER), rest);
     }
 
     #[test]
     fn a_shared_shard_goes_where_it_is_and_a_repeated_one_is_saved_once() {
-        let mut earlier = plan_placement_groups(UploadId(1), &manifest(0..3, 10), &[], &[], PUBLISHER)
+        let mut earlier = plan_placement_groups(UploadId(1), &whole(0..3, 10), 0.., &[], &[], PUBLISHER)
             .remove(0)
             .placement_group;
         earlier.holders = [8, 9].map(|key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) }).into();
 
         let plan =
-            plan_placement_groups(UploadId(2), &manifest([0, 2, 5, 5], 10), &[], &[earlier], PUBLISHER);
+            plan_placement_groups(UploadId(2), &whole([0, 2, 5, 5], 10), 0.., &[], &[earlier], PUBLISHER);
 
         let places: Vec<_> =
             plan.iter().map(|plan| (plan.preferred.clone(), plan.placement_group.blobs.len())).collect();

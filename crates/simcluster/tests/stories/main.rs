@@ -20,3 +20,4 @@ mod simulator;
 mod states;
 mod training;
 mod weights;
+mod writers;

@@ -103,6 +103,8 @@ pub enum Channel {
     Rollouts,
     /// Which versions of a model a node uses.
     WeightsInUse,
+    /// The parts that several writers have of one version.
+    Writers,
     /// Operators' questions about the whole cluster.
     Operator,
     /// The links' own questions to their helpers.
