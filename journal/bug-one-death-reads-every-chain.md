@@ -16,6 +16,6 @@ These are from before marks and seats. Seats spare the deaths of hosts that own 
 **Cause.** A shard's hints die with its owner. The directory knows only each chunk's first key, so nobody can tell which chunks have keys in that shard.
 Every owner therefore reads a page for each chunk of each of its chains (`prefixes::disk_keys`). That explains the bytes. The cause of the commits, eight for each host, was not looked for.
 
-**Not fixed.** The reading is paced, and costs time only. A fix needs the keys' hashes in the directory, or a backup of the hints.
+**Not fixed.** The reading is paced, and costs time only. A fix with the keys' hashes in the directory was [built and not merged](one-index.md).
 
 **Test.** `an_owners_death_moves_no_more_bytes_in_a_larger_cluster`, which is expected to fail.
