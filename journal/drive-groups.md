@@ -14,7 +14,8 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 - **Reconciler.** `Target::step` copies, makes or erases one chunk's fragments. A fragment in its place is never erased within an epoch, and a survey counts only nodes that know the asker's epoch.
   So the guards by which two holders kept from relying on each other are gone.
 - **When.** A pong carries a checksum for each stripe. A pass is due when a group's epoch, lives or checksums differ from those of the last pass.
-- **Slow drives.** A pong also says how long the quickest of the last three writes took. Writers do without one holder that needs 200 ms and eight times as long as all the others.
+- **Slow drives.** A pong also says the longest that three of four writes in a row have taken in the last 30 s. Writers do without one holder that needs 200 ms and eight times as long as all the others.
+  With 0.4 s added to one drive of six, 160 appends of 1 MiB took 2.9 s in all and none was missed. That is one run, on a busy machine and with the first form of the measure.
 - **Repair against eviction.** A holder remembers the age of what it evicted last, and evicts for a repair only if that is more recent. This replaces the flag that said which news had started a round.
 
 ## Options
@@ -34,6 +35,7 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 - **An isolated planner is harmless.** One that still reached etcd put itself back among the holders, and the others took it out: about 120 writes in 40 s on five hosts. A node that hears under half of the holders now seats only hosts that it hears.
 - **Pacing passes by how long the last one took.** One slow drive made a pass take seconds, and the next waited minutes with a fragment missing. The pause now follows the number of fragments.
 - **A chunk follows the one before it.** Then every fork of a busy prompt wrote to that prompt's group. A fork or a branch now begins in its own host's.
+- **The quickest of the last three writes shows a slow drive.** One quick write then cleared it, and a story with random delays failed at its 25th seed.
 - **Drives that have just evicted look as if they had room**, if they are small. A writer stayed on its full group, and lost 2 of 32 fragments.
 
 ## What was given up

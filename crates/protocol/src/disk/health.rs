@@ -66,7 +66,7 @@ pub struct Report {
     pub condition: Condition,
     /// Changes when fragments have become unreadable, or readable again.
     pub losses: u32,
-    /// How long they took over the quickest of their last few writes. It is zero if there have been none lately.
+    /// The longest that most of a few writes in a row have taken lately.
     pub write_time: Duration,
     /// What the drives have.
     pub tallies: BTreeMap<Stripe, Tally>,

@@ -60,8 +60,10 @@ struct State {
     quotas: Quotas,
     /// The node is about to end.
     is_closed: bool,
-    /// When each of the last writes ended, and how long it took.
-    last_writes: [(Time, Duration); 3],
+    /// The longest that three of four writes in a row have taken lately, and when.
+    slowest: (Time, Duration),
+    /// How long each of the last writes took.
+    last_writes: [Duration; 4],
     /// The size of the last. Drives count as full if they would be after another such.
     last_write_bytes: u64,
     /// Aliases that have been found, and whose fragments may be on a drive that has yet to be opened.
@@ -130,10 +132,8 @@ impl Holder {
         let state = self.state.lock();
         let fill = Fill::of(usage.used_bytes + state.last_write_bytes, usage.capacity_bytes)
             .max(state.quotas.fill(&state.inventory));
-        let lately =
-            |(ended, took)| if self.clock.now().since(ended) < SLOW_FOR { took } else { Duration::ZERO };
         Report {
-            write_time: state.last_writes.into_iter().map(lately).min().unwrap_or_default(),
+            write_time: state.write_time(self.clock.now()),
             condition: if is_short || hung >= self.drive_count {
                 Condition::Failed
             } else {
@@ -215,6 +215,23 @@ impl Holder {
     /// See [`Drives::read_start`]. It blocks.
     pub(super) fn read_start(&self, id: FragmentId, len: u32) -> Option<Contents> {
         self.drives()?.read_start(record_id(id), len).ok()?
+    }
+}
+
+impl State {
+    fn write_time(&self, now: Time) -> Duration {
+        if now.since(self.slowest.0) < SLOW_FOR { self.slowest.1 } else { Duration::ZERO }
+    }
+
+    /// A slow drive has quick writes too, and a sound one a few slow ones.
+    fn note_write(&mut self, now: Time, took: Duration) {
+        self.last_writes.rotate_right(1);
+        self.last_writes[0] = took;
+        let mut sorted = self.last_writes;
+        sorted.sort_unstable();
+        if sorted[1] >= self.write_time(now) {
+            self.slowest = (now, sorted[1]);
+        }
     }
 }
 

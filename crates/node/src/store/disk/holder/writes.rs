@@ -85,8 +85,7 @@ impl Holder {
         state.quotas.end_write(growth, written.is_ok());
         if written.is_ok() && has_news {
             state.last_write_bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
-            state.last_writes.rotate_right(1);
-            state.last_writes[0] = (self.clock.now(), self.clock.now().since(now));
+            state.note_write(self.clock.now(), self.clock.now().since(now));
         }
         let mut is_overtaken = false;
         for Put { stored, claim } in puts.iter().filter(|put| is_present(put)) {
