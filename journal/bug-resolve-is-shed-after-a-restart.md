@@ -8,7 +8,7 @@ That answer races the client's own timer, and sometimes wins. The judge allowed 
 **Wrong guesses.** The first three cases came 1.7 to 4.2 s after a restart, which gave the bug its name. It was also taken for granted that no timeout ends in 3 ms. So a shard that still counted as down was suspected.
 Logging each reason for the mark ruled that out. In three failing seeds, no shard counted as down at that moment. One listing had failed after 0.6 ms, and the other two searches logged no reason, which left their deadlines.
 
-**Fix.** In the judge: a call by keys may also be marked once it has used 15/32 of its timeout. That is the earliest at which its node may see it end. The node is unchanged.
+**Fix.** In the judge: a call by keys may also be marked once it has used half of its timeout. That is the earliest at which its node may see it end. The node is unchanged.
 
 | considered | why not |
 |---|---|

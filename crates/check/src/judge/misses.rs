@@ -37,9 +37,9 @@ fn may_be_unknown(record: &Record, call: &Call) -> bool {
 }
 
 /// Whether the node may have seen the timeout of `call` end. A pause between its readings of two clocks shortens that
-/// by up to a half, and it leaves a sixteenth of the rest for the answer.
+/// by up to a half, the time that it leaves for the answer included.
 fn ran_out(call: &Call) -> bool {
-    call.deadline.is_some_and(|deadline| 32 * (call.end - call.start) >= 15 * (deadline - call.start))
+    call.deadline.is_some_and(|deadline| 2 * (call.end - call.start) >= deadline - call.start)
 }
 
 fn is_excused(record: &Record, expected: &Expectation) -> bool {
