@@ -36,3 +36,19 @@ directory's id and drops its own bytes, so even a collision lists only what was 
 - An original that was still queued is now written whole, and erased again.
 - The blocks that were cut off stay 2 s longer, or 20 to 40 s if the owner must act.
 - A part that format 9 stored has no bit. Its next home still finds it by the chunk itself.
+- A hybrid that does not [mark its state](state-is-not-a-cut.md) cuts a chunk in every turn. Its messages rise from 26 to 70 a turn, and its nodes' time by 15%. `workday` has a tenth more messages.
+
+## What it gains
+
+Commit 6ee2b35a against the same with this change and that for state, which neither trace uses. They took turns on a machine of 32 cores.
+Each trace was made with `--shrink 4` and cut after 60 of its 120 s, and three ran at once. So the figures compare only with each other.
+During seed 833 the machine's host was short of processors, for both sides.
+
+| seeds 831, 832 and 833 | before | after |
+|---|---|---|
+| `workday`, `tail_ms` | 585, 403, 1,301 | 443, 384, 651 |
+| of which in the append | 324, 107, 360 | 26, 43, 198 |
+| `hybrid --set state_blocks=0`, `tail_ms` | 1,023, 728, 2,874 | 465, 375, 811 |
+| its median, ms | 61, 33, 130 | 2.0, 1.7, 6.8 |
+
+The bytes written to disk are within 1%. No run had a wrong block or a failed turn, and only the old side missed blocks, on seed 833.

@@ -35,6 +35,19 @@ Engines already step back by keys to the nearest checkpoint. The put shares the 
 the session's size alone, so a new home needs no history: each time that passes a multiple of sixteen states. That adds a sixteenth to the writes, and a crash costs at most that stretch of blocks.
 A rewind may drop the blocks before the last milestone, so its state is one too.
 
+## What it gains
+
+These are the runs of [rewinds.md](rewinds.md#what-it-gains), with their caveats. The middle column does not mark its state, and its turns do not read that either.
+
+| `hybrid`, seeds 831, 832 and 833 | before | rewinds alone | with marked state | the last, over `workday` |
+|---|---|---|---|---|
+| `tail_ms` | 1,007, 735, 2,887 | 465, 375, 811 | 461, 373, 685 | 1.04, 0.97, 1.05 |
+| median, ms | 64, 34, 138 | 2.0, 1.7, 6.8 | 1.8, 1.7, 4.7 | |
+| GB written to disk | 5.60, 4.87, 5.54 | 5.59, 4.86, 5.60 | 4.54, 3.95, 4.56 | 1.03 each |
+| messages a turn | 26, 27, 27 | 72, 69, 100 | 35, 37, 36 | |
+
+So the time is gained by the rewinds, and marking state saves a fifth of the writes. No state was missed.
+
 ## Left
 
 The adapters do not use this yet. They put every checkpoint by its keys, which writes it.
