@@ -76,7 +76,7 @@ class Turn:
         session = client.cache("dma").open(name := os.urandom(8).hex(), timeout=TIMEOUT_S)
         session.append(self.keys, list(self.pinned.numpy()), timeout=TIMEOUT_S)
         blocks = list(session.resolve(timeout=TIMEOUT_S))
-        client.cache("dma").free(name)
+        client.cache("dma").free(name, timeout=TIMEOUT_S)
         return blocks
 
     def load(self, blocks: list[tk.Block]) -> None:
@@ -95,10 +95,10 @@ class Turn:
 
     def save(self, client: tk.Client) -> None:
         """In batches, as vLLM's worker does."""
-        session = client.cache("dma").open(name := os.urandom(8).hex())
+        session = client.cache("dma").open(name := os.urandom(8).hex(), timeout=TIMEOUT_S)
         for buffers in self.pages.read_ahead(0, self.order, self.pages.mark()):
             session.append([os.urandom(16) for _ in buffers], buffers, timeout=TIMEOUT_S)
-        client.cache("dma").free(name)
+        client.cache("dma").free(name, timeout=TIMEOUT_S)
 
     def wait_for_registration(self, layer: Layer) -> str:
         if (registrar := self.pages.registrar) is None:
@@ -200,7 +200,7 @@ def main() -> None:
     # The other two hosts keep the directory while the first restarts.
     with (
         tk.LocalCluster(hosts=3, memory=4 * total_bytes, metadata_members=1) as cluster,
-        closing(Layer(cluster.socket(0))) as layer,
+        closing(Layer(cluster.socket(0), TIMEOUT_S)) as layer,
     ):
         until(lambda: layer.arena)
         client = layer._client  # Each connection has a mapping of its own, and this one's is registered.
