@@ -52,3 +52,8 @@ During seed 833 the machine's host was short of processors, for both sides.
 | its median, ms | 61, 33, 130 | 2.0, 1.7, 6.8 |
 
 The bytes written to disk are within 1%. No run had a wrong block or a failed turn, and only the old side missed blocks, on seed 833.
+
+## Left
+
+A copy is listed once it can be read, even if a fault has left it with less parity than its original. It then depends on repair.
+One simulated run of 50, with the repair that preceded recorded groups, missed a block whose fork had cut its chunk just before a link and a drive failed. The cause was not established.

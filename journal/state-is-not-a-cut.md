@@ -52,3 +52,4 @@ So the time is gained by the rewinds, and marking state saves a fifth of the wri
 
 The adapters do not use this yet. They put every checkpoint by its keys, which writes it.
 The replayer charges a missed state its whole context, and does not step back, so milestones only cost it writes.
+A truncate leaves the milestones behind it until the session is freed, as it leaves checkpoints that were put.
