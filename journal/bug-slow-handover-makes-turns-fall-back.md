@@ -7,9 +7,24 @@
 New tokens appeared in batches about 350 ms apart, and each turn fell back about 200 ms after its shard's token had been seen. So those shards had really been silent for a second, and the turns did what is promised.
 The judge saw no cause, since no node had stood still for 200 ms and no read of etcd had taken 700 ms.
 
-**Cause, inferred.** A shard is sealed from its seal until its swap is known. That is several messages, a write to etcd and a watch, each of which was slow and none slow enough to be noted.
-It is the gap of [a healthy shard that waits for etcd](bug-healthy-shard-waits-for-etcd.md), with a slow etcd for an absent one.
+**A wrong first guess** was that nothing short of joint consensus would help, as for [a healthy shard that waits for etcd](bug-healthy-shard-waits-for-etcd.md).
 
-**No fix was tried.** Closing the gap takes joint consensus. Sealing fewer shards at once would shorten it, and lengthen every stop.
+**Cause.** Sorted by owner, the tokens show a pattern in both records: each node issued *one*, and all its others up to 690 ms later.
+A node seals its shards together, and has one swap in flight. The first shard to be staged went to etcd alone, so the rest stayed sealed for two calls, each of which also waits for a note on a disk.
+The turns fell back at the end of the second.
 
-**The test is unchanged,** and so is its judge. CI now runs the engines after it and not beside it. That removes a load of this size, and mends nothing.
+| option | verdict |
+|---|---|
+| A staged handover waits for the node's others, until the next tick at most | Built, and not yet merged. It halves the silence and the swaps. A handover whose sibling is stuck loses up to a fifth of a lease |
+| Several swaps in flight | Up to 32 writes from each node, to a store that is slow already |
+| Count silence from the shard's new token | Not built. It would spare a turn whose shard has just come back, but shortens no wait, and needs a bound for a shard that keeps changing hands |
+
+**Trial.** A simulated story stops one of five hosts while etcd answers 600 ms late. Turns fall back in 5 seeds of 5. With the first option they do in 0 of 10, and the slowest takes 608 ms.
+The loop of real runs was not repeated. The checker's judge is unchanged.
+
+**Why it is not merged.** With it, the control `safeguards::replacing_a_chunk_under_its_old_link` finds no seed that breaks its promise.
+That control probably rests on a rare seed, which any change of timing can lose. It needs a race that is made on purpose.
+
+**What would stay.** One call that takes most of a second still makes turns fall back. So may two, if a tick falls between the confirmations of one batch.
+The judge times only reads of etcd, so it sees no cause in a slow write or a slow note.
+The [three simulated runs](bug-emptied-record-waits-for-a-lost-hint.md) with the same verdict were not traced.
