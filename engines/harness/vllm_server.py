@@ -59,7 +59,7 @@ class Vllm(Server):
 
     @property
     def namespaces(self) -> list[str]:
-        """One for each rank."""
+        """One for each set of ranks that share their records."""
         return sorted(set(re.findall(r"in the namespace (\S+)", self.log)))
 
     def generate(

@@ -140,3 +140,17 @@ class Inspected(TensorkeelConnector):
         for page in pages:
             data = torch.stack([cache[page] for cache in self._caches.values()]).view(torch.uint8)
             sys.stderr.write(f"rank {rank} {what} {hashlib.sha256(data.numpy()).hexdigest()}\n")
+
+
+class Forgetful(TensorkeelConnector):
+    """Its last rank leaves out its first save, as if it alone had found the node down."""
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+        save = self._worker._save
+
+        def save_but_the_first(context, order, after):
+            save(context, order if order.number else order._replace(pages=[]), after)
+
+        if self._vllm_config.parallel_config.rank == 1:
+            self._worker._save = save_but_the_first

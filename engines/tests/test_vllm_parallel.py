@@ -1,7 +1,7 @@
-"""Tensor parallelism: each rank has a namespace, and a prefix counts only as far as all of them have it."""
+"""Tensor parallelism: the ranks share one record, in which each has its part of every block."""
 
 from harness.models import TINY
-from harness.process import running
+from harness.process import running, until
 from harness.vllm_server import Vllm, connector
 from support import altered, cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
@@ -19,7 +19,7 @@ def test_two_ranks_hand_a_conversation_to_two_others():
             first.forget()
             assert cold.cached_tokens == 0
             assert first.namespaces == second.namespaces
-            _, last_rank = map(client.cache, first.namespaces)
+            (cache,) = map(client.cache, first.namespaces)
 
             def turn():
                 answer = second.generate(tokens, "chat")
@@ -28,13 +28,30 @@ def test_two_ranks_hand_a_conversation_to_two_others():
 
             assert turn() == (cold.tokens, 640)
 
-            last_rank.open("chat").truncate(5)
+            cache.open("chat").truncate(5)
             assert turn() == (cold.tokens, 160)
             assert turn() == (cold.tokens, 640)
 
             # The control: the last rank's blocks are really used.
-            session = last_rank.open("chat")
-            session.append(*altered(session.resolve()), at=0, truncate=True)
+            session = cache.open("chat")
+            kept, last = (client.cache(cache.namespace, rank=rank, ranks=2).read("chat") for rank in range(2))
+            keys, parts = altered(last)
+            blocks = [bytes(block.data) + bytes(part) for block, part in zip(kept, parts, strict=True)]
+            session.append(keys, blocks, at=0, truncate=True)
             wrong, cached = turn()
             assert cached == 640
             assert wrong != cold.tokens
+
+
+def test_ranks_save_again_after_one_has_waited_for_the_other_in_vain():
+    with cluster_of(1) as cluster:
+        faulty = connector("Forgetful", "faulty_connectors", timeout=2)
+        with running(Vllm(TINY, cluster.socket(0), ["--tensor-parallel-size", 2, *faulty])) as (engine,):
+            cache = cluster.connect(0).cache(*engine.namespaces)
+
+            def is_saved():
+                # Each turn replaces the last, and all share one queue of saves, which never runs empty.
+                engine.generate(prompt(None, 100), "chat")
+                return len(cache.read("chat")) > 0
+
+            until(is_saved)

@@ -8,6 +8,7 @@ from typing import TypeVar
 import pytest
 import tensorkeel as tk
 from support import KIB, MIB, Contents, fresh, holds, retried, until
+from tensorkeel.engines.ranks import Member, part_of
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -92,3 +93,17 @@ def test_a_drain_keeps_each_conversation_on_one_host() -> None:
             assert homes != {"host-0"}
             for rank, cache in enumerate(caches):
                 assert [block.data[-1] for block in cache.read(name)] == [rank] * 4
+
+
+def test_workers_share_with_those_on_their_host_as_far_as_a_block_goes() -> None:
+    def parts(hosts: str, caches: str, part_bytes: int = MIB) -> list[tuple[int, int, int]]:
+        members = [Member(host, f"engine/{cache}") for host, cache in zip(hosts, caches, strict=True)]
+        found = [part_of(own, members, part_bytes) for own in members]
+        namespaces = list(dict.fromkeys(part.namespace for part in found))
+        return [(namespaces.index(part.namespace), part.rank, part.ranks) for part in found]
+
+    assert parts("abab", "0123") == [(0, 0, 2), (1, 0, 2), (0, 1, 2), (1, 1, 2)]
+    assert parts("aaaa", "0011") == [(0, 0, 2), (0, 0, 2), (0, 1, 2), (0, 1, 2)]
+    assert parts("aaa", "012", 30 * MIB) == [(0, 0, 2), (0, 1, 2), (1, 0, 1)]
+    alone = Member("a", "engine/0")
+    assert part_of(alone, [alone, alone], MIB) == (alone.namespace, 0, 1)

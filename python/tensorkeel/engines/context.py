@@ -85,8 +85,11 @@ class Context:
         return self._layer.attempt(self._namespace, count) or 0
 
     def adopt(self) -> None:
-        """Gives the session what the stream has found by keys. Otherwise the first save does."""
-        if (turn := self._turn) is not None:
+        """Gives the session what the stream has found by keys. Otherwise the first save does.
+
+        Ranks leave it to that, since they may have found different prefixes.
+        """
+        if (turn := self._turn) is not None and not self._layer.has_other_ranks:
             self._layer.attempt(self._namespace, lambda _: turn.adopt(timeout=self._layer.timeout))
 
     def accepts(self, position: int) -> bool:

@@ -15,7 +15,7 @@ DEFAULT_TIMEOUT_S = 5.0
 _WATCH_INTERVAL_S = 0.25
 _WARNING_INTERVAL_S = 10.0
 # For so many timeouts no write is tried, after one has failed slowly.
-_PAUSE_TIMEOUTS = 2
+PAUSE_TIMEOUTS = 2
 # A ValueError is what the node calls invalid: a name or a block that is too long, or another release of ours.
 _FAILURES = (tk.Error, ValueError)
 
@@ -36,6 +36,8 @@ class Layer:
         fetch_limit: tk.FetchLimit | None = None,
         *,
         lightly: bool = False,
+        rank: int = 0,
+        ranks: int = 1,
     ) -> None:
         self.timeout = timeout
         """What to pass to each call, and so the longest that the layer may hold up a request."""
@@ -43,6 +45,9 @@ class Layer:
         """The node's memory, or `None` while the node is down."""
         self.shed_calls = 0
         """How many calls the node has refused, or answered only in part, to save time."""
+        self.has_other_ranks = ranks > 1
+        """Whether each write waits for the same write of other workers."""
+        self._part = {"rank": rank, "ranks": ranks}
         self._socket, self._fetch_limit, self._lightly = socket, fetch_limit, lightly
         self._client: tk.Client | None = None
         self._closed = threading.Event()
@@ -54,7 +59,7 @@ class Layer:
         self._watcher.start()
 
     @classmethod
-    def from_options(cls, options: Mapping[str, Any], *, lightly: bool = False) -> Self:
+    def from_options(cls, options: Mapping[str, Any], **arguments: Any) -> Self:
         """Takes ``socket``, ``timeout`` and ``fetch_limit`` from an engine's extra configuration."""
         # A limit bounds waits in overload: the longest call of `workday --load 2` took 4.5 s instead of 13.3.
         # Off because 11 to 15% were then missed instead of 2% (journal/second-round-benchmarks.md). Set it
@@ -64,7 +69,7 @@ class Layer:
             fields = limit if isinstance(limit, Mapping) else {"max": limit}
             limit = tk.FetchLimit(**{name: float(seconds) for name, seconds in fields.items()})
         return cls(
-            options.get("socket"), float(options.get("timeout", DEFAULT_TIMEOUT_S)), limit, lightly=lightly
+            options.get("socket"), float(options.get("timeout", DEFAULT_TIMEOUT_S)), limit, **arguments
         )
 
     def attempt(self, namespace: str, call: Callable[[tk.Cache], T]) -> T | None:
@@ -72,7 +77,7 @@ class Layer:
         if self._client is None or self.arena is None or self._closed.is_set():
             return None
         try:
-            return call(self._client.cache(namespace).with_fetch_limit(self._fetch_limit))
+            return call(self._client.cache(namespace, **self._part).with_fetch_limit(self._fetch_limit))
         except tk.Moved:
             return None  # The conversation has gone on elsewhere, which is no fault.
         except tk.Shed:
@@ -86,7 +91,10 @@ class Layer:
         """As `attempt`, but not even tried while such writes run into their timeout.
 
         They do so on a node that answers but is cut off, and an engine holds its own memory for each.
+        Ranks must all try a write or all leave it, so their scheduler decides that for them.
         """
+        if self.has_other_ranks:
+            return self.attempt(namespace, call)
         return self._breakers[to_session].call(lambda: self.attempt(namespace, call))
 
     def note_shed(self) -> None:
@@ -135,7 +143,7 @@ class _Breaker:
         try:
             result = attempt()
             if result is None and (now := time.monotonic()) - start > self._timeout / 2:
-                self._open_until = now + _PAUSE_TIMEOUTS * self._timeout
+                self._open_until = now + PAUSE_TIMEOUTS * self._timeout
             elif is_trial:
                 self._open_until = None
             return result

@@ -5,6 +5,7 @@ from typing import Any
 from weakref import WeakSet
 
 import torch
+from vllm.distributed import get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -14,6 +15,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.logger import init_logger
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
+from tensorkeel.engines import ranks
 from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages
@@ -196,7 +198,13 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         )
         pages = Pages(views)
         check_block_bytes(pages.block_bytes)
-        layer = Layer.from_options(transfer.kv_connector_extra_config)
+        own = ranks.member(namespace)
+        members = [own] * config.parallel_config.tensor_parallel_size
+        if len(members) > 1:
+            torch.distributed.all_gather_object(members, own, group=get_tp_group().cpu_group)
+        part = ranks.part_of(own, members, max(pages.block_bytes))
+        namespace = part.namespace
+        layer = Layer.from_options(transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks)
         if weights:
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         else:

@@ -17,7 +17,8 @@ from vllm.v1.kv_cache_interface import (
     iter_layer_specs,
 )
 
-_MAX_BLOCK_BYTES = 64 << 20
+from tensorkeel.engines.ranks import MAX_BLOCK_BYTES
+
 _CHECKPOINT_SUFFIX = re.compile(rb"/\d+/\d+\Z")
 
 
@@ -73,8 +74,8 @@ def is_checkpoint_key(key: bytes) -> bool:
 
 def check_block_bytes(sizes: list[int]) -> None:
     """Raises `ValueError` if the node would take none of a group's blocks."""
-    if max(sizes) > _MAX_BLOCK_BYTES:
-        _refuse(f"a rank's block has {max(sizes)} bytes, and the most is {_MAX_BLOCK_BYTES}")
+    if max(sizes) > MAX_BLOCK_BYTES:
+        _refuse(f"a rank's block has {max(sizes)} bytes, and the most is {MAX_BLOCK_BYTES}")
 
 
 def _reach(spec: Any) -> int:

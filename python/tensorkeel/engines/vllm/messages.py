@@ -51,6 +51,8 @@ class Save(NamedTuple):
     pages: list[int]
     is_carried: bool = False
     """Instead, the pages of a checkpoint that has been put also go behind the blocks of the session."""
+    round: int = 0
+    """See `rounds`."""
 
 
 @dataclass
@@ -80,6 +82,7 @@ class Saved(NamedTuple):
 
     number: int
     confirmed: bool
+    ends_round: bool = False
 
 
 @dataclass

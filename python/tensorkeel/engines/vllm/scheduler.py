@@ -13,6 +13,7 @@ from typing import Any
 
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save
+from tensorkeel.engines.vllm.rounds import Rounds
 
 # vLLM asks about its whole queue, and whatever is found stays pinned until its request is scheduled.
 MAX_WAITING_WITH_PINS = 16
@@ -62,6 +63,7 @@ class Scheduler:
         self._waiting: dict[int, _Stay] = {}
         self._saving: dict[int, _Saving] = {}
         self._orders = Orders()
+        self._rounds = Rounds(timeout)
         self._retired = False
 
     @property
@@ -119,7 +121,7 @@ class Scheduler:
         if stay and stay.has_run:
             self._save(stay, request.num_computed_tokens)
         self._end(request.request_id)
-        if not (stay and stay.has_run and self._saves):
+        if not (stay and stay.has_run and self._may_save(stay)):
             return False
         return not stay.lost_a_save and all(answer.can_save for answer in stay.answers)
 
@@ -140,7 +142,9 @@ class Scheduler:
         for found in reports.found:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)
-        for number, confirmed in reports.saved:
+        for number, confirmed, ends_round in reports.saved:
+            if ends_round:
+                self._rounds.end()
             saving = self._saving[number]
             saving.outcomes.append(confirmed)
             if len(saving.outcomes) == self._workers:
@@ -180,6 +184,11 @@ class Scheduler:
     def _may_share(self, request: Any) -> bool:
         # Keys know an adapter by its name and path, and vLLM may read other files from there at any time.
         return not (self._retired or request.skip_reading_prefix_cache or request.lora_request)
+
+    def _may_save(self, stay: _Stay) -> bool:
+        # A rank that can save would wait for one that cannot.
+        is_agreed = len({answer.can_save for answer in stay.answers}) <= 1
+        return self._saves and is_agreed and self._rounds.may_save(self.holds_pages)
 
     def _begin_in_time(self, request: Any, pinned_only: bool = False) -> int | None:
         """`None` while the request is to wait, and 0 once it has waited too long for its find to begin."""
@@ -221,7 +230,7 @@ class Scheduler:
         request, first = stay.request, stay.saved
         # Only tokens that are final have hashes, so a speculated one is never saved.
         end = min(computed_tokens // self._block_tokens, len(request.block_hashes))
-        if not self._saves:
+        if not self._may_save(stay):
             return
         checkpoint = self._save_checkpoints(stay, end) if self._groups.reach else []
         is_carried = bool(self._groups.reach and request.session_id)
@@ -275,6 +284,8 @@ class Scheduler:
         # A reference of our own keeps the pages through a preemption and past the request's end.
         self._manager.block_pool.touch(pages)
         ids = [page.block_id for page in pages]
-        order = Save(stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried)
+        order = Save(
+            stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried, self._rounds.number
+        )
         self._saving[order.number] = _Saving(stay, pages)
         self._orders.saves.append(order)

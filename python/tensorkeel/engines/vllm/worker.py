@@ -1,6 +1,7 @@
 """A worker's half of the connector. It carries out orders on threads, and answers each whatever happens."""
 
 import logging
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing
@@ -60,6 +61,7 @@ class Worker:
         self._loads: list[Future[None]] = []
         # A ticket keeps to one lane, so that its blocks are appended in order.
         self._lanes = [ThreadPoolExecutor(1, "tensorkeel-save") for _ in range(_SAVE_LANES)]
+        self._ended_round = -1
         self._found: SimpleQueue[Found] = SimpleQueue()
         self._loaded: SimpleQueue[tuple[Load, bool]] = SimpleQueue()
         self._saved: SimpleQueue[Saved] = SimpleQueue()
@@ -82,7 +84,10 @@ class Worker:
     def finish(self, orders: Orders) -> None:
         """Starts saves. The step's computation has been queued on the device."""
         for save in orders.saves:
-            lane, stay = self._lanes[save.ticket % _SAVE_LANES], self._stays[save.ticket]
+            stay = self._stays[save.ticket]
+            # The node pairs the ranks' appends to a session in their order, whichever request they are for.
+            session = stay.context.session if self._layer.has_other_ranks else None
+            lane = self._lanes[hash(session or save.ticket) % _SAVE_LANES]
             if not (self._writes and stay.is_shared):
                 self._saved.put(Saved(save.number, confirmed=stay.is_shared))
                 continue
@@ -154,8 +159,10 @@ class Worker:
             self._loaded.put((load, succeeded))
 
     def _save(self, context: Context, save: Save, after: Any) -> None:
-        confirmed = False
+        confirmed, began = False, time.monotonic()
         try:
+            if save.round <= self._ended_round:
+                return
             if not save.is_carried and not context.accepts(save.first):
                 return
             with closing(self._pages.read_ahead(save.group, save.pages, after)) as batches:
@@ -169,7 +176,10 @@ class Worker:
                     at += len(buffers)
             confirmed = True
         finally:
-            self._saved.put(Saved(save.number, confirmed))
+            is_slow = time.monotonic() - began > self._layer.timeout / 2
+            if ends_round := self._layer.has_other_ranks and is_slow and not confirmed:
+                self._ended_round = save.round
+            self._saved.put(Saved(save.number, confirmed, ends_round))
 
 
 def _drain(queue: SimpleQueue[T]) -> list[T]:
