@@ -55,7 +55,7 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
-use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, ShardState, Verdict};
+use tensorkeel_protocol::state::{Command, KnownChunks, Reply, Session, SessionOp, ShardState, Verdict};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -187,7 +187,19 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Handle> {
         let lock = self.lock(session, deadline).await?;
-        let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
+        // A notice may cut or remove the copy before the reply comes.
+        let known =
+            self.holdings.with_copy(session, |copy| copy.chunks().iter().map(|it| it.chunk).collect());
+        let known: Vec<_> = known.unwrap_or_default();
+        let op =
+            if known.is_empty() { SessionOp::Open } else { SessionOp::OpenKnowing(KnownChunks::of(&known)) };
+        let (command, holdings) = (Command::Session(session.clone(), op.clone()), self.holdings.clone());
+        let apply = move |mut reply: Reply| {
+            reply.restore(known);
+            holdings.replied(lock.session(), &op, &reply, &[]);
+            (reply, lock)
+        };
+        let (reply, _lock) = self.directory.commit(session.slot(), command, deadline, apply).await?;
         self.opened(session, &reply, purpose, deadline)
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
-use super::{Ending, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
+use super::{Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -133,6 +133,8 @@ pub enum SessionOp {
     Keeps(Option<Stamp>),
     /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
+    /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
+    OpenKnowing(KnownChunks),
 }
 
 /// See [`SessionOp::Replace`].
@@ -166,7 +168,10 @@ impl SessionOp {
     /// Whether it is a use of the session, once it has been applied. A move is none.
     pub(crate) fn is_use(&self) -> bool {
         self.creates()
-            || matches!(self, Self::Open | Self::Reopen(_) | Self::Append { .. } | Self::Retain(..))
+            || matches!(
+                self,
+                Self::Open | Self::OpenKnowing(_) | Self::Reopen(_) | Self::Append { .. } | Self::Retain(..)
+            )
     }
 
     /// Whether the session is gone once it has been applied.

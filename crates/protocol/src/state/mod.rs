@@ -6,6 +6,7 @@
 mod attachment;
 mod command;
 mod frees;
+mod known;
 mod links;
 mod pieces;
 mod receipts;
@@ -26,6 +27,7 @@ pub use command::{
     Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, SessionOp, Verdict,
 };
 use frees::Frees;
+pub use known::KnownChunks;
 pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
@@ -143,6 +145,9 @@ impl ShardState {
             verdict
         };
         let session = match &entry.command {
+            Command::Session(id, SessionOp::OpenKnowing(known)) => {
+                self.sessions.get(id).map(|it| known.omit_from(it))
+            }
             Command::Session(id, op) if op.lists(verdict) => self.sessions.get(id).cloned(),
             Command::Cancel(Some(id)) | Command::Branch(id, ..) => self.sessions.get(id).cloned(),
             _ => None,

@@ -98,7 +98,7 @@ impl Sessions {
     ) -> Verdict {
         let Some(session) = self.by_id.get_mut(id) else {
             let (chunks, attached_to) = match op {
-                SessionOp::Open if id.as_chain().is_none() => (Vec::new(), None),
+                SessionOp::Open | SessionOp::OpenKnowing(_) if id.as_chain().is_none() => (Vec::new(), None),
                 SessionOp::Create(chunks) => (chunks.clone(), None),
                 SessionOp::CreateAttached(chunks, to) => {
                     (chunks.clone(), Some(Arc::new(AttachedTo::new(now, to))))
@@ -134,7 +134,7 @@ impl Edit<'_> {
         let is_home_in = |epoch: &Stamp| session.epoch == *epoch && session.home == self.from;
         let moving = |id: &Stamp| session.moving.filter(|moving| moving.id == *id);
         match op {
-            SessionOp::Open => self.rehome(),
+            SessionOp::Open | SessionOp::OpenKnowing(_) => self.rehome(),
             SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => {
                 session.attached_to = None;
                 self.rehome()

@@ -227,3 +227,25 @@ fn a_state_is_put_together_from_pieces_of_any_size() {
         assert_eq!(copy, shard.state);
     }
 }
+
+#[test]
+fn an_open_leaves_out_only_chunks_that_its_sender_knows_exactly() {
+    let chunks = [chunk(1, 2), chunk(2, 2), chunk(3, 2)];
+    let claimed = ChunkRef { claimed_in: 1.try_into().ok(), ..chunks[0] };
+    let cases = [
+        (&chunks[..0], 3),
+        (&chunks[..2], 1),
+        (&chunks[..], 0),
+        (&[chunks[0], chunk(2, 1)], 3),
+        (&[claimed], 3),
+        (&[chunks[0], chunks[1], chunks[2], chunk(4, 1)], 3),
+    ];
+    for (known, sent) in cases {
+        let (mut shard, _) = Shard::with_session(&chunks);
+        let mut reply = shard.ask(B, 1, SessionOp::OpenKnowing(KnownChunks::of(known)));
+        assert_eq!(reply.session.as_ref().unwrap().chunks.len(), sent);
+        reply.restore(known.to_vec());
+        assert_eq!(reply.session.as_ref(), shard.state.session(&session()));
+        assert!(reply.handle_for(B).is_some());
+    }
+}

@@ -10,6 +10,7 @@ mod groups;
 mod handles;
 mod idle;
 mod keys;
+mod long_sessions;
 mod marks;
 mod overload;
 mod parity;

@@ -1,0 +1,33 @@
+//! What a turn sends does not grow with its session.
+
+use anyhow::ensure;
+use tensorkeel_simcluster::{Shape, Sim, block, story};
+
+#[test]
+fn an_open_brings_only_the_chunks_that_its_host_does_not_list() {
+    story(async || {
+        const CHUNKS: u64 = 1000;
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        let owner = sim.owner_of("agent", 0).await?;
+        let [here, there] = [1, 2].map(|step| sim.cache((owner + step) % 4));
+        let session = here.open("agent").await?;
+        for number in 0..CHUNKS {
+            session.append(vec![block(number, 64)]).await?;
+        }
+        there.open("agent").await?.append(vec![block(CHUNKS, 64)]).await?;
+        sim.rest(5).await;
+
+        let work = sim.work_during(async { drop(here.open("agent").await) }).await;
+        ensure!(work.total().bytes < 8 * CHUNKS, "it has sent {} bytes", work.total().bytes);
+
+        // A copy that has diverged gets the whole list.
+        let session = here.open("agent").await?;
+        sim.partition(&[(owner + 2) % 4], &[owner]);
+        session.replace_from(CHUNKS as u32, vec![block(CHUNKS + 1, 64)]).await?;
+        sim.heal();
+        let view = there.open("agent").await?.resolve().await?;
+        let expected = (0..CHUNKS).chain([CHUNKS + 1]).map(|number| block(number, 64).1);
+        ensure!(view.iter().map(|block| block.data()).eq(expected));
+        Ok(())
+    });
+}
