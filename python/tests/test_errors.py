@@ -21,7 +21,7 @@ BAD_CALLS: dict[str, tuple[type[Exception], Callable[[Any, Any], object]]] = {
     "more keys": (ValueError, lambda c, s: s.append([b"k", b"l"], [b"x"])),
     "more buffers": (ValueError, lambda c, s: s.append([b"k"], [b"x", b"y"])),
     "no lists": (TypeError, lambda c, s: s.append(b"k", b"x")),
-    "too many blocks": (ValueError, lambda c, s: s.append([b"k"] * 65_537, [b"x"] * 65_537)),
+    "too many blocks": (ValueError, lambda c, s: s.append([b"k"] * 262_145, [b"x"] * 262_145)),
     "negative position": (ValueError, lambda c, s: s.append([b"k"], [b"x"], at=-1)),
     "huge position": (ValueError, lambda c, s: s.append([b"k"], [b"x"], at=1 << 80)),
     "position beyond the end": (ValueError, lambda c, s: s.append([b"k"], [b"x"], at=3)),

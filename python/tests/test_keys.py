@@ -50,3 +50,16 @@ def test_buffers_without_strides_or_dimensions_are_stored(cache: tk.Cache) -> No
     cache.put(keys, buffers)
 
     assert [bytes(block.data) for block in cache.resolve(keys)] == [bytes(it) for it in buffers]  # type: ignore[call-overload]
+
+
+def test_a_call_takes_262144_keys_or_16_mib_of_them(lone_node: tk.LocalCluster) -> None:
+    cache = lone_node.connect(0).cache("model")
+    keys = [number.to_bytes(32, "little") for number in range(262_144)]
+    versions = cache.put(keys[:2], [b"x", b"y"])
+    assert len(cache.resolve(keys, versions * (len(keys) // 2))) == 2
+
+    long = [bytes(256)] * 65_537
+    with pytest.raises(ValueError, match="bytes of keys"):
+        cache.resolve(long)
+    with pytest.raises(ValueError, match="bytes of keys"):
+        cache.put(long, long)

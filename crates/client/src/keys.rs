@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    Attachment, JointRequest, JointWrite, MAX_CALL_BLOCKS, Put, Query, Request, Response, Search,
+    Attachment, JointRequest, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Request, Response,
+    Search,
 };
-use tensorkeel_core::{Error, Key, Name, Namespace, Result, SessionId, Version};
+use tensorkeel_core::{Error, Key, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
 use crate::payload::Unsent;
@@ -95,7 +96,7 @@ impl Cache {
     }
 
     pub(crate) fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {
-        check_count(keys)?;
+        check_count(keys.iter())?;
         if let Some(versions) = versions.filter(|versions| versions.len() != keys.len()) {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
@@ -107,9 +108,22 @@ impl Cache {
     }
 }
 
-pub(crate) fn check_count(keys: &[Key]) -> Result<()> {
-    if keys.len() > MAX_CALL_BLOCKS {
-        return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} keys, not {}", keys.len())));
+/// How many of the first `keys` one call can name.
+pub(crate) fn fitting<'a>(keys: impl IntoIterator<Item = &'a Key>) -> usize {
+    let mut bytes = 0;
+    let fits = |key: &&Key| {
+        bytes += key.as_bytes().len();
+        bytes <= MAX_CALL_KEY_BYTES
+    };
+    keys.into_iter().take(MAX_CALL_BLOCKS).take_while(fits).count()
+}
+
+pub(crate) fn check_count<'a>(keys: impl ExactSizeIterator<Item = &'a Key>) -> Result<()> {
+    let count = keys.len();
+    if count > MAX_CALL_KEY_BYTES / MAX_KEY_BYTES && fitting(keys) < count {
+        return Err(Error::Invalid(format!(
+            "a call has at most {MAX_CALL_BLOCKS} blocks and {MAX_CALL_KEY_BYTES} bytes of keys, which these {count} exceed"
+        )));
     }
     Ok(())
 }

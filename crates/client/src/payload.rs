@@ -10,8 +10,8 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    Destination, DraftId, JointRequest, JointWrite, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Part,
-    Payload, PinId, Request, Response, Span,
+    Destination, DraftId, JointRequest, JointWrite, MAX_INLINE_BYTES, NewBlocks, Part, Payload, PinId,
+    Request, Response, Span,
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
 use tensorkeel_memory::{Filling, Placed, WRITE_BYTES};
@@ -19,6 +19,7 @@ use tensorkeel_memory::{Filling, Placed, WRITE_BYTES};
 use crate::Blocks;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
+use crate::keys::check_count;
 use crate::length::Length;
 use crate::pins::Unlisted;
 
@@ -50,10 +51,7 @@ pub(crate) struct Unsent {
 
 impl Unsent {
     pub(crate) fn new(namespace: Namespace, part: Part, blocks: Vec<(Key, Bytes)>) -> Result<Self> {
-        if blocks.len() > MAX_CALL_BLOCKS {
-            let count = blocks.len();
-            return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} blocks, not {count}")));
-        }
+        check_count(blocks.iter().map(|(key, _)| key))?;
         let lens = blocks.iter().map(|(_, data)| part.block_len(data.len()).map(|_| data.len()));
         Ok(Self {
             bytes: lens.sum::<Result<_>>()?,

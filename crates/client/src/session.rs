@@ -227,7 +227,7 @@ impl Session {
     ///
     /// It moves no payload and pins nothing, so some of those blocks may yet be missed.
     pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
-        check_count(keys)?;
+        check_count(keys.iter())?;
         let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
         let connection = self.client.connection(deadline).await?;
         let (handle, _) = self.as_landed(&connection, deadline).await?;

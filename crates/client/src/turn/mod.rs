@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout_at};
 
 pub use self::stream::TurnStream;
 use crate::connection::Effect;
+use crate::keys::fitting;
 use crate::payload::Unsent;
 use crate::session::Position;
 use crate::{Block, Blocks, Cache, Session};
@@ -376,7 +377,8 @@ fn agreeing(blocks: &Blocks, prompt: &(impl Prompt + ?Sized)) -> u32 {
 
 /// As much of `prompt` from `position` on as one call can name.
 fn stretch(prompt: &(impl Prompt + ?Sized), position: u32) -> (Vec<Key>, Option<&[Version]>) {
-    let keys = Vec::from_iter(prompt.keys_from(position).take(MAX_CALL_BLOCKS));
+    let mut keys = Vec::from_iter(prompt.keys_from(position).take(MAX_CALL_BLOCKS));
+    keys.truncate(fitting(&keys));
     let range = position as usize..position as usize + keys.len();
     (keys, prompt.versions().map(|versions| versions.get(range).unwrap_or_default()))
 }

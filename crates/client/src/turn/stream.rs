@@ -1,10 +1,10 @@
 //! A turn's context in batches, each as soon as it is local.
 
-use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Key, Result};
 use tokio::time::Instant;
 
 use super::{State, Turn};
+use crate::keys::fitting;
 use crate::{Blocks, Stream};
 
 /// The blocks of [`Turn::resolve`], as a [`Stream`] gives them. The timeout bounds its waits together.
@@ -31,7 +31,7 @@ enum Source {
 impl Turn {
     /// The blocks of [`Self::resolve`], each as soon as it is local. An append may follow any batch.
     pub fn stream(&self, mut keys: Vec<Key>) -> TurnStream {
-        keys.truncate(MAX_CALL_BLOCKS);
+        keys.truncate(fitting(&keys));
         let source = self
             .session()
             .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));

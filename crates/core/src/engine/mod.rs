@@ -48,7 +48,9 @@ use crate::{
 /// The longest frame on an engine's socket.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The most blocks in one call.
-pub const MAX_CALL_BLOCKS: usize = 65_536;
+pub const MAX_CALL_BLOCKS: usize = 262_144;
+/// The most that the keys of one call have together. With that, every call fits in a frame.
+pub const MAX_CALL_KEY_BYTES: usize = 16 << 20;
 /// Payloads up to this size travel in the call itself, which saves the round trip of a reservation.
 pub const MAX_INLINE_BYTES: usize = 64 << 10;
 
