@@ -8,7 +8,7 @@ The open now carries the number and the digest of the chunks that the local copy
 A copy that has diverged gets the whole list. The story in `long_sessions.rs` holds an open of 1,000 chunks to under 8 bytes a chunk, with all other traffic of that moment.
 
 Comparing epochs and lengths would need no pass over the list. But a chunk can be replaced in place within an epoch, and each later kind of edit would have to remember the rule. A digest cannot be wrong.
-It costs a pass over 44 bytes a chunk on the sender and on each replica, which was not timed.
+It costs a pass over 48 bytes a chunk on the sender and on each replica, which was not timed.
 
 ## 262,144 keys in a call
 

@@ -36,11 +36,11 @@ def take_turn(caches: list[tk.Cache], name: str, length: int) -> None:
     together(append, range(len(caches)))
 
 
-@pytest.mark.parametrize("size", [3, 4 * KIB, 100 * KIB + 1, MIB])
+@pytest.mark.parametrize(("count", "size"), [(3, 3), (9000, 8), (3, 4 * KIB), (3, 100 * KIB + 1), (3, MIB)])
 def test_each_rank_gets_its_own_parts_on_another_host(
-    shared_cluster: tk.LocalCluster, namespace: str, size: int
+    shared_cluster: tk.LocalCluster, namespace: str, count: int, size: int
 ) -> None:
-    keys = fresh(3).keys
+    keys = fresh(count, 1).keys
     parts = [Contents(keys, [os.urandom(size) for _ in keys]) for _ in range(RANKS)]
     sessions = [cache.open("agent") for cache in engine(shared_cluster, 0, namespace)]
 
