@@ -24,9 +24,12 @@ With the last, nothing below the dispatcher knows of ranks, and nothing that is 
 but every verifier would then need the number of ranks, and that is nowhere in a manifest. The node hashes up to 256 KiB on its control thread, and more on up to eight others.
 Each rank still hashes its own part, in vain. That is left to remove.
 
-**Parts have one length, and the number of ranks is not stored.** A trailer of lengths would double a block of 64 bytes, and leave room for only one block of 2 MiB in a chunk.
-A suffix on the namespace would hide sessions from routers and operators, and one on the keys would spoil KV events.
-So a reader with another number of ranks cuts the same bytes elsewhere. That is what sharing by KV head needs. For other layouts the namespace must name the number, as it names the rest of the layout.
+**Parts have one length, and the number of ranks is in the keys.** A trailer of lengths would double a block of 64 bytes, and leave room for only one block of 2 MiB in a chunk.
+A suffix on the namespace would hide sessions from routers and operators. At first the number was not stored at all, and a reader with another one silently cut the same bytes elsewhere.
+That is right only for a layout by KV head, so it now takes `any_ranks`. By default the client ends each key with the number. That costs an allocation for each key, which was not timed.
+The vLLM adapter, whose namespace names the number and whose KV events need plain keys, and the replayer use `any_ranks`.
+
+**Ranks may name their engine.** At first a put was joined by its keys alone, so two engines on one host could make a block that neither had written. Nothing that the node sees tells engines apart, so the name is the caller's.
 
 **An open is no barrier.** The n-th open of each rank is the same one. A wrong guess gives the ranks different handles, so their append is `Moved`, and the count starts again.
 Accepting any handle whose blocks are still listed would save that turn, but could join an abandoned attempt's part with a later attempt's.

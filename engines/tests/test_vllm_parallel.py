@@ -34,7 +34,10 @@ def test_two_ranks_hand_a_conversation_to_two_others():
 
             # The control: the last rank's blocks are really used.
             session = cache.open("chat")
-            kept, last = (client.cache(cache.namespace, rank=rank, ranks=2).read("chat") for rank in range(2))
+            kept, last = (
+                client.cache(cache.namespace, rank=rank, ranks=2, any_ranks=True).read("chat")
+                for rank in range(2)
+            )
             keys, parts = altered(last)
             blocks = [bytes(block.data) + bytes(part) for block, part in zip(kept, parts, strict=True)]
             session.append(keys, blocks, at=0, truncate=True)

@@ -20,14 +20,19 @@ class Client(ClientHandle):
     connect for itself.
     """
 
-    def cache(self, namespace: str, *, rank: int = 0, ranks: int = 1) -> Cache:
+    def cache(
+        self, namespace: str, *, rank: int = 0, ranks: int = 1, engine: str = "", any_ranks: bool = False
+    ) -> Cache:
         """The caches of one namespace, which should name model, weight version, dtype and layout.
 
         An engine's ``ranks`` on this host share each session and each block. A block is their parts end to
         end, all of one length, and each ``rank`` gives and gets only its own. Every rank must make each
         open, turn, fork, append and put. The last two return once all have, or else raise `Unavailable`.
+
+        Engines that share a host and a namespace each need an ``engine`` name. Blocks of another number of
+        ranks are missed, unless both sides give ``any_ranks``, which is for blocks laid out by KV head.
         """
-        return Cache(self._native.cache(namespace, rank, ranks))
+        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks))
 
     def weights(
         self,

@@ -50,11 +50,18 @@ def test_each_rank_gets_its_own_parts_on_another_host(
     for cache, part in zip(engine(shared_cluster, 1, namespace), parts, strict=True):
         assert holds(cache.read("agent", verify=True), part)
         assert holds(cache.resolve(keys, versions[0]), part)
-    # Half as many ranks each have two neighbouring parts.
-    for rank, cache in enumerate(engine(shared_cluster, 2, namespace, RANKS // 2)):
-        pairs = zip(parts[2 * rank].buffers, parts[2 * rank + 1].buffers, strict=True)
-        assert holds(cache.read("agent"), Contents(keys, [one + other for one, other in pairs]))
+    for cache in engine(shared_cluster, 2, namespace, RANKS // 2):
+        blocks = cache.read("agent")
+        assert (len(blocks), blocks.missed, len(cache.resolve(keys))) == (0, count, 0)
     cache.free("agent")
+
+
+def test_any_number_of_ranks_may_cut_a_block_if_they_ask_to(client: tk.Client, namespace: str) -> None:
+    client.cache(namespace).put([b"key"], [b"abcd"])
+    assert len(client.cache(namespace, rank=1, ranks=2).resolve([b"key"])) == 0
+    assert (
+        client.cache(namespace, rank=1, ranks=2, any_ranks=True).resolve([b"key"])[0].data.tobytes() == b"cd"
+    )
 
 
 def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:

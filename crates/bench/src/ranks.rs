@@ -56,8 +56,9 @@ impl<T> From<T> for Ranks<T> {
 
 impl Cache {
     pub(crate) fn new(clients: &[Client]) -> Result<Self> {
-        let cache =
-            |(rank, client): (_, &Client)| client.cache(NAMESPACE)?.for_rank(rank, clients.len() as u32);
+        let cache = |(rank, client): (_, &Client)| {
+            Ok(client.cache(NAMESPACE)?.for_rank(rank, clients.len() as u32)?.for_any_ranks())
+        };
         (0..).zip(clients).map(cache).collect::<Result<_>>().map(Self)
     }
 

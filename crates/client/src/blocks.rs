@@ -34,7 +34,16 @@ struct Pinned {
 }
 
 impl Blocks {
-    pub(crate) fn new(connection: Arc<Connection>, namespace: Namespace, part: Part, view: View) -> Self {
+    pub(crate) fn new(connection: Arc<Connection>, namespace: Namespace, part: Part, mut view: View) -> Self {
+        // A session may have blocks of another number of ranks, which are missed. One call has written all of a chunk.
+        let is_foreign =
+            |span: &Span| connection.mapping.block(*span, 0).is_ok_and(|it| part.own_key(it.key).is_none());
+        if part != part.for_any_ranks()
+            && let Some(first) = view.spans.iter().position(is_foreign)
+        {
+            let foreign: u32 = view.spans.drain(first..).map(|span| span.blocks).sum();
+            (view.missed, view.arriving, view.shed) = (view.missed + view.arriving + foreign, 0, false);
+        }
         Self::of_sources(connection, namespace, part, view, Vec::new())
     }
 
@@ -181,7 +190,7 @@ impl Blocks {
         let first_damaged = || loop {
             let position = next.fetch_add(1, Relaxed);
             let block = self.get(position)?;
-            if Version::of(&self.0.namespace, block.key(), block.whole()) != block.version() {
+            if Version::of(&self.0.namespace, block.stored_key(), block.whole()) != block.version() {
                 return Some(position);
             }
         };
@@ -244,6 +253,11 @@ pub struct Block<'a>(BlockView<'a>, Part);
 impl<'a> Block<'a> {
     /// The key under which it was stored.
     pub fn key(&self) -> &'a [u8] {
+        self.1.own_key(self.0.key).unwrap_or(self.0.key)
+    }
+
+    /// The key that its version covers.
+    pub(crate) fn stored_key(&self) -> &'a [u8] {
         self.0.key
     }
 

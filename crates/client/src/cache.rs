@@ -35,7 +35,27 @@ impl Cache {
     /// An append or a put returns only once all have made it, and is `Unavailable` if they have not by its timeout.
     /// Any one rank may read, free or move a session.
     pub fn for_rank(&self, rank: u32, ranks: u32) -> Result<Self> {
-        Ok(Self::new(self.client.with_part(Part::new(rank, ranks)?), self.namespace.clone()))
+        Part::new(rank, ranks).map(|part| self.with_part(part))
+    }
+
+    /// The same rank's cache, whose calls are joined only with those of ranks that give this name.
+    ///
+    /// Engines that share a host and a namespace need different names, or a put may join parts from both.
+    #[must_use]
+    pub fn of_engine(&self, name: &str) -> Self {
+        self.with_part(self.client.part.of_engine(name))
+    }
+
+    // This shares blocks between tensor-parallel sizes. Off because it gives wrong bytes for most layouts. Use it if
+    // blocks are laid out by KV head, or the namespace names the number of ranks (journal/one-record-for-all-ranks.md).
+    /// The same rank's cache, for blocks that readers with any number of ranks cut into that many parts.
+    #[must_use]
+    pub fn for_any_ranks(&self) -> Self {
+        self.with_part(self.client.part.for_any_ranks())
+    }
+
+    fn with_part(&self, part: Part) -> Self {
+        Self::new(self.client.with_part(part), self.namespace.clone())
     }
 
     /// See [`Client::for_one_call`].

@@ -55,6 +55,7 @@ impl Cache {
     ) -> Result<Vec<Version>> {
         let (deadline, namespace) = (self.client.deadline(), self.namespace().clone());
         let unsent = Unsent::new(namespace.clone(), self.client.part, blocks)?;
+        let after = after.map(|key| self.client.part.stored_key(key)).transpose()?;
         let request = |new| JointWrite::Put(Put { namespace, after, new, attachment });
         let (_, response) =
             unsent.send(self.client.connection(deadline).await?, deadline, None, request).await?;
@@ -102,7 +103,7 @@ impl Cache {
         }
         Ok(Query {
             namespace: self.namespace().clone(),
-            keys: keys.to_vec(),
+            keys: self.client.part.stored_keys(keys)?,
             versions: versions.map(<[_]>::to_vec),
         })
     }

@@ -57,7 +57,10 @@ impl Unsent {
             bytes: lens.sum::<Result<_>>()?,
             namespace,
             part,
-            blocks,
+            blocks: blocks
+                .into_iter()
+                .map(|(key, data)| Ok((part.stored_key(key)?, data)))
+                .collect::<Result<_>>()?,
             originals: Vec::new(),
             copies: 0,
             are_in_place: false,
@@ -297,10 +300,14 @@ fn describe(namespace: &Namespace, part: Part, views: &[Blocks], count: usize) -
         spans.extend(view.first_spans(left as u32).into_iter().map(|span| (view.pin().1, span)));
         for block in view.iter().take(left) {
             let version = match part.rank() {
-                0 => Version::of(namespace, block.key(), block.whole()),
+                0 => Version::of(namespace, block.stored_key(), block.whole()),
                 _ => block.version(),
             };
-            blocks.push(BlockInfo { key: Key::new(block.key())?, len: block.whole().len() as u32, version });
+            blocks.push(BlockInfo {
+                key: Key::new(block.stored_key())?,
+                len: block.whole().len() as u32,
+                version,
+            });
         }
     }
     Ok((spans, blocks))

@@ -231,7 +231,11 @@ impl Session {
         let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
         let connection = self.client.connection(deadline).await?;
         let (handle, _) = self.as_landed(&connection, deadline).await?;
-        let request = Request::Session(SessionRequest::PrefixLen { session, handle, keys: keys.to_vec() });
+        let request = Request::Session(SessionRequest::PrefixLen {
+            session,
+            handle,
+            keys: self.client.part.stored_keys(keys)?,
+        });
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
 

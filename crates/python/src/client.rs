@@ -43,9 +43,17 @@ impl Client {
         Ok(self.0.get()?.node().to_string())
     }
 
-    fn cache(&self, namespace: &str, rank: Count, ranks: Count) -> PyResult<Cache> {
+    fn cache(
+        &self,
+        namespace: &str,
+        rank: Count,
+        ranks: Count,
+        engine: &str,
+        any_ranks: bool,
+    ) -> PyResult<Cache> {
         let cache = self.0.get()?.cache(namespace).and_then(|cache| cache.for_rank(rank.0, ranks.0));
-        Ok(Cache(Local::new(cache.or_raise()?)))
+        let cache = cache.or_raise()?.of_engine(engine);
+        Ok(Cache(Local::new(if any_ranks { cache.for_any_ranks() } else { cache })))
     }
 
     fn status(&self, timeout: Timeout) -> PyResult<Call> {

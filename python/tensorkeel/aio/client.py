@@ -17,9 +17,11 @@ from tensorkeel.proposals import Proposal, encode
 class Client(ClientHandle):
     """See `tensorkeel.Client`."""
 
-    def cache(self, namespace: str, *, rank: int = 0, ranks: int = 1) -> Cache:
+    def cache(
+        self, namespace: str, *, rank: int = 0, ranks: int = 1, engine: str = "", any_ranks: bool = False
+    ) -> Cache:
         """See `tensorkeel.Client.cache`."""
-        return Cache(self._native.cache(namespace, rank, ranks))
+        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks))
 
     async def weights(
         self,

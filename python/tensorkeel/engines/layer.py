@@ -38,6 +38,7 @@ class Layer:
         lightly: bool = False,
         rank: int = 0,
         ranks: int = 1,
+        engine: str = "",
     ) -> None:
         self.timeout = timeout
         """What to pass to each call, and so the longest that the layer may hold up a request."""
@@ -47,7 +48,8 @@ class Layer:
         """How many calls the node has refused, or answered only in part, to save time."""
         self.has_other_ranks = ranks > 1
         """Whether each write waits for the same write of other workers."""
-        self._part = {"rank": rank, "ranks": ranks}
+        # An adapter's namespace names the number of ranks, and routers must see keys as they are.
+        self._part: dict[str, Any] = {"rank": rank, "ranks": ranks, "engine": engine, "any_ranks": True}
         self._socket, self._fetch_limit, self._lightly = socket, fetch_limit, lightly
         self._client: tk.Client | None = None
         self._closed = threading.Event()

@@ -1,5 +1,6 @@
 """Which of an engine's workers share their records."""
 
+import secrets
 import socket
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,6 +18,8 @@ class Member(NamedTuple):
     host: str
     namespace: str
     """The one that it would have alone. Workers with the same cache have the same."""
+    name: str = ""
+    """No other worker has it. That of the first names the engine."""
 
 
 class Part(NamedTuple):
@@ -29,7 +32,11 @@ class Part(NamedTuple):
 
 def member(namespace: str) -> Member:
     """This worker. Machines may have one name, and containers on one machine may have different nodes."""
-    return Member(socket.gethostname() + Path("/proc/sys/kernel/random/boot_id").read_text(), namespace)
+    return Member(
+        socket.gethostname() + Path("/proc/sys/kernel/random/boot_id").read_text(),
+        namespace,
+        secrets.token_hex(),
+    )
 
 
 def part_of(own: Member, members: Sequence[Member], part_bytes: int) -> Part:

@@ -8,18 +8,26 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Query, Request, SessionRequest};
-use crate::{BlockInfo, Error, Key, Namespace, Result, SessionId};
+use crate::{BlockInfo, Error, Key, KeyHash, MAX_KEY_BYTES, Namespace, Result, SessionId};
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
 
 /// One rank's share of every block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(u32, u32)")]
+#[serde(try_from = "(u32, u32, u64, bool)")]
 pub struct Part {
     rank: u32,
     ranks: u32,
+    /// The hash of its engine's name.
+    engine: u64,
+    /// Its keys are stored with the number of ranks, so that no reader cuts the blocks elsewhere than their writer has.
+    tags_keys: bool,
 }
+
+/// The ranks whose calls may be joined: their number, and their engine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct RankGroup(u32, u64);
 
 /// What all ranks ask together.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +84,7 @@ pub enum Destination {
 
 impl Part {
     /// That of an engine with one rank.
-    pub const WHOLE: Self = Self { rank: 0, ranks: 1 };
+    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: 0, tags_keys: false };
 
     /// Checks that there is such a rank.
     pub fn new(rank: u32, ranks: u32) -> Result<Self> {
@@ -86,7 +94,61 @@ impl Part {
         if rank >= ranks {
             return Err(Error::Invalid(format!("there is no rank {rank} among {ranks}: the first is 0")));
         }
-        Ok(Self { rank, ranks })
+        Ok(Self { rank, ranks, engine: 0, tags_keys: ranks > 1 })
+    }
+
+    /// The same in the engine of this name. An only rank needs none.
+    #[must_use]
+    pub fn of_engine(self, name: &str) -> Self {
+        if self == Self::WHOLE || name.is_empty() {
+            self
+        } else {
+            Self { engine: KeyHash::of(name.as_bytes()).to_bits(), ..self }
+        }
+    }
+
+    /// The same for blocks that any number of ranks may cut.
+    #[must_use]
+    pub fn for_any_ranks(self) -> Self {
+        Self { tags_keys: false, ..self }
+    }
+
+    /// The ranks that it is one of.
+    pub fn group(self) -> RankGroup {
+        RankGroup(self.ranks, self.engine)
+    }
+
+    /// What the node knows `key` as.
+    pub fn stored_key(self, key: Key) -> Result<Key> {
+        match self.tags_keys {
+            true => Key::new(&[key.as_bytes(), &self.tag()].concat()).map_err(|_| {
+                Error::Invalid(format!(
+                    "a key of several ranks has at most {} bytes",
+                    MAX_KEY_BYTES - self.tag().len()
+                ))
+            }),
+            false => Ok(key),
+        }
+    }
+
+    /// The same for each of `keys`.
+    pub fn stored_keys(self, keys: &[Key]) -> Result<Vec<Key>> {
+        match self.tags_keys {
+            true => keys.iter().map(|key| self.stored_key(key.clone())).collect(),
+            false => Ok(keys.to_vec()),
+        }
+    }
+
+    /// The engine's key for a `stored` one, unless another number of ranks has stored that.
+    #[inline]
+    pub fn own_key(self, stored: &[u8]) -> Option<&[u8]> {
+        if self.tags_keys { stored.strip_suffix(&self.tag()) } else { Some(stored) }
+    }
+
+    fn tag(self) -> [u8; 8] {
+        let mut tag = *b"\xffranks=?";
+        tag[7] = self.ranks as u8;
+        tag
     }
 
     /// Its place among the ranks.
@@ -114,11 +176,11 @@ impl Part {
     }
 }
 
-impl TryFrom<(u32, u32)> for Part {
+impl TryFrom<(u32, u32, u64, bool)> for Part {
     type Error = Error;
 
-    fn try_from((rank, ranks): (u32, u32)) -> Result<Self> {
-        Self::new(rank, ranks)
+    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, u64, bool)) -> Result<Self> {
+        Ok(Self { engine, tags_keys, ..Self::new(rank, ranks)? })
     }
 }
 

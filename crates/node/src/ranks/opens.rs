@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::engine::{Handle, Opening, Part, Request, Response};
+use tensorkeel_core::engine::{Handle, Opening, Part, RankGroup, Request, Response};
 use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::ranks::OpenTally;
 use tokio::sync::SetOnce;
@@ -22,8 +22,8 @@ const MAX_LAG: Duration = Duration::from_secs(15);
 
 pub(super) struct Opens {
     sessions: Rc<Sessions>,
-    /// By session and number of ranks. Only those that some rank has yet to make.
-    uneven: RefCell<HashMap<(SessionId, usize), Uneven>>,
+    /// Only those that some rank has yet to make.
+    uneven: RefCell<HashMap<(SessionId, RankGroup), Uneven>>,
     is_sweeping: Cell<bool>,
 }
 
@@ -78,7 +78,7 @@ impl Opens {
 
     /// The open that this call is part of, and whether another rank has begun it.
     fn join(self: &Rc<Self>, part: Part, opening: &Opening) -> (Rc<Open>, bool) {
-        let (mut uneven, key) = (self.uneven.borrow_mut(), (opening.session(), part.ranks()));
+        let (mut uneven, key) = (self.uneven.borrow_mut(), (opening.session(), part.group()));
         let stands = |it: &Uneven| it.latest.handle().is_none_or(|it| self.sessions.is_current(&key.0, &it));
         let (mut tally, latest) = match uneven.remove(&key).filter(|it| it.latest.is(opening) && stands(it)) {
             Some(Uneven { tally, latest }) => (tally, Some(latest)),
@@ -98,7 +98,7 @@ impl Opens {
     }
 
     fn forget_if(&self, session: &SessionId, part: Part, is_meant: impl FnOnce(&Rc<Open>) -> bool) {
-        let (mut uneven, key) = (self.uneven.borrow_mut(), (session.clone(), part.ranks()));
+        let (mut uneven, key) = (self.uneven.borrow_mut(), (session.clone(), part.group()));
         if uneven.get(&key).is_some_and(|it| is_meant(&it.latest)) {
             uneven.remove(&key);
         }

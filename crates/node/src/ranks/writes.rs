@@ -10,7 +10,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use tensorkeel_core::engine::{
-    Append, Destination, JointWrite, NewBlocks, Part, Payload, Put, Request, Response,
+    Append, Destination, JointWrite, NewBlocks, Part, Payload, Put, RankGroup, Request, Response,
 };
 use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::ranks::{Barrier, check_agreement};
@@ -32,8 +32,7 @@ pub(super) struct Writes {
 /// What the calls at one barrier have in common.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Subject {
-    /// With the number of ranks.
-    Destination(Destination, usize),
+    Destination(Destination, RankGroup),
     /// Its calls keep it alive, so no other draft has its address.
     Draft(*const SharedDraft),
 }
@@ -44,6 +43,8 @@ struct Call {
     share: Option<Share>,
     report: Option<Rc<FateReport>>,
     deadline: Instant,
+    /// Only compared.
+    connection: *const Engine,
     has_left: Box<dyn Fn() -> bool>,
 }
 
@@ -87,7 +88,14 @@ impl Writes {
             JointWrite::Append(append) => append.wants_report.then(|| engine.report_fate(append.call)),
             _ => None,
         };
-        let call = Call { write, share, report, deadline, has_left: Box::new(engine.has_left()) };
+        let call = Call {
+            write,
+            share,
+            report,
+            deadline,
+            connection: engine,
+            has_left: Box::new(engine.has_left()),
+        };
         let outcome = match self.wait(part, call).await {
             Woken::With(outcome) => outcome,
             Woken::ToLead(calls, others, place) => {
@@ -104,7 +112,7 @@ impl Writes {
 
     /// Ends the calls that wait with a handle which an open is about to supersede. The rank that opens will not join them.
     pub(super) fn supersede(&self, session: SessionId, part: Part) {
-        let subject = Subject::Destination(Destination::Session(session.clone()), part.ranks());
+        let subject = Subject::Destination(Destination::Session(session.clone()), part.group());
         let barrier = self.barriers.borrow_mut().remove(&subject);
         for waiting in barrier.into_iter().flat_map(Barrier::into_calls) {
             waiting.fail(Error::Moved(format!(
@@ -119,7 +127,7 @@ impl Writes {
         let draft = call.share.as_ref().map(|share| share.draft.clone());
         let subject = match &draft {
             Some(draft) => Subject::Draft(Rc::as_ptr(draft)),
-            None => Subject::Destination(destination.clone(), part.ranks()),
+            None => Subject::Destination(destination.clone(), part.group()),
         };
         self.last_call.update(|id| id + 1);
         let (id, (waker, mut woken)) = (self.last_call.get(), oneshot::channel());
@@ -147,6 +155,14 @@ impl Writes {
             |rank, earlier: &Waiting| rank == part.rank() && session.is_some() || (earlier.call.has_left)();
         while let Some(earlier) = barrier.withdraw_oldest(is_given_up) {
             earlier.fail(Error::Unavailable("this rank has sent a later change to the session".into()));
+        }
+        // Nothing tells which of the other ranks' parts belong with which of the two.
+        if let Some(twin) = barrier.withdraw(part.rank(), |it| it.call.connection != waiting.call.connection)
+        {
+            let text = "two engines on this host are putting these keys: give each a name of its own";
+            let all =
+                barriers.remove(subject).into_iter().flat_map(Barrier::into_calls).chain([twin, waiting]);
+            return all.for_each(|waiting| waiting.fail(Error::Unavailable(text.into())));
         }
         let Some(all) = barrier.arrive(part.rank(), waiting) else { return };
         if barrier.is_empty() {

@@ -370,3 +370,27 @@ fn ranks_share_a_stream_whichever_of_them_leaves_it() {
         Ok(())
     });
 }
+
+#[test]
+fn two_engines_on_one_host_do_not_mix_their_puts() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(3)).await;
+        for (first, names) in [(0, ["one", "other"]), (10, ["", ""])] {
+            let sent = |engine: usize, rank: usize| parts(engine << 4 | rank, first..first + 2, SIZES[0]);
+            let put = async |(place, (engine, rank)): (u32, (usize, usize))| {
+                let cache = connect(0, rank as u32).await.unwrap().of_engine(names[engine]);
+                sleep(TIMEOUT / 20 * place).await;
+                cache.put(sent(engine, rank)).await
+            };
+            let order = [(0, 0), (1, 1), (1, 0), (1, 2), (0, 3), (1, 3), (0, 1), (0, 2)];
+            let (puts, are_named) = (join_all((0..).zip(order).map(put)).await, first == 0);
+            ensure!(puts.iter().all(|it| it.is_ok() == are_named), "{puts:?}");
+            for (rank, cache) in engine(1).await?.iter().enumerate() {
+                let found = contents(&cache.resolve(&keys(first..first + 2)).await?);
+                let expected = if are_named { sent(1, rank) } else { Vec::new() };
+                ensure!(found == expected);
+            }
+        }
+        Ok(())
+    });
+}

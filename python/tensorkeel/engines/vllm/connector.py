@@ -204,7 +204,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             torch.distributed.all_gather_object(members, own, group=get_tp_group().cpu_group)
         part = ranks.part_of(own, members, max(pages.block_bytes))
         namespace = part.namespace
-        layer = Layer.from_options(transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks)
+        layer = Layer.from_options(
+            transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks, engine=members[0].name
+        )
         if weights:
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         else:
