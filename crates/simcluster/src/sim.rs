@@ -365,6 +365,12 @@ impl Sim {
         self.etcd_host.set_link(self.host(host), Some(LinkFault::Cut));
     }
 
+    /// Delays all that etcd sends to a host, until [`Self::heal`].
+    pub fn delay_etcd(&self, host: usize, delay: Duration) {
+        self.strike(host, &format!("hears etcd {delay:?} late"), false);
+        self.etcd_host.set_link(self.host(host), Some(LinkFault::Slow(delay)));
+    }
+
     /// Mends every link.
     pub fn heal(&self) {
         eprintln!("the network is healed");

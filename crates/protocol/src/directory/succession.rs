@@ -37,7 +37,7 @@ pub(super) struct Succession {
     /// For how long this node has left shards to other racks, and when it last saw that the store worked.
     yielded: Option<(Duration, Time)>,
     swap_in_flight: bool,
-    /// A handover has become ready since the last swap was sent.
+    /// The last of the handovers has become ready, or a tick has passed, since the last swap was sent.
     swap_is_due: bool,
     last_id: ConfigId,
     pub(super) takeovers: u64,
@@ -181,8 +181,11 @@ impl Succession {
         self.handovers.get(&replica.shard).into_iter().for_each(|it| it.lacks(from, replica, has, out));
     }
 
+    /// A staged handover waits for the others, until the next tick at most. If it went ahead alone, they would stay
+    /// sealed for two calls to the store.
     pub(super) fn staged(&mut self, from: NodeId, replica: ReplicaId, out: &mut Outbox) {
-        self.swap_is_due |= self.handovers.values_mut().any(|handover| handover.staged(from, replica));
+        self.swap_is_due |= self.handovers.values_mut().any(|handover| handover.staged(from, replica))
+            && self.handovers.values().all(|handover| handover.swap().is_some());
         self.send_swaps(out);
     }
 
@@ -267,4 +270,32 @@ fn ask_for_seals(handover: &Handover, situation: &Situation, out: &mut Outbox) {
 fn large_replica(handover: &Handover, situation: &Situation, out: &Outbox) -> Option<u64> {
     let state = &situation.replicas.get(handover.old.as_ref()?.into())?.state;
     (state.size() > out.transfers.large_size()).then(|| state.index())
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Incarnation, NodeKey, Slot};
+
+    use super::*;
+
+    #[test]
+    fn shards_that_are_staged_together_share_one_swap() {
+        let me = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+        let (mut succession, mut out, now) = (Succession::new(me), Outbox::new(me), Time::default());
+        for slot in [0, 1, 2].map(Slot) {
+            let mut handover = Handover::new(now, me, ShardId(slot), None, Plan::Found(slot, 1));
+            handover.stage(now, ConfigId(slot.0.into()), &[], &mut out);
+            succession.handovers.insert(ShardId(slot), handover);
+        }
+
+        while let Some(Message::Stage(config, _)) = out.to_self.pop_front() {
+            succession.staged(me, (&config).into(), &mut out);
+        }
+
+        let sizes = out.actions.iter().filter_map(|action| match action {
+            Action::Swap(swaps) => Some(swaps.len()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(sizes), [3]);
+    }
 }

@@ -8,6 +8,7 @@ mod drives;
 mod emptied;
 mod groups;
 mod handles;
+mod handovers;
 mod idle;
 mod keys;
 mod long_sessions;
