@@ -77,7 +77,33 @@ without! {
     removing_any_link: RemovalsNameLinks breaks Reachable,
     replacing_a_chunk_that_was_lost_a_moment_ago: RecoverBeforeReplace breaks FirstWins,
     cutting_a_chain_at_a_lost_chunk: KeepWhatFollows breaks Reachable,
-    replacing_a_chunk_under_its_old_link: ClaimsRenewLinks breaks Reachable,
+}
+
+/// Random seeds seldom get there. A rival finds the key unlisted between two appends, removes its link, and dies.
+#[test]
+fn replacing_a_chunk_under_its_old_link() {
+    let race = |seed: u64| {
+        let mut sim = Sim::with_nodes(5, seed);
+        let chunks = [0, 1, 2].map(|number| sim.new_block(key(number)));
+        for (number, chunk) in chunks.iter().enumerate() {
+            sim.put(0, *chunk, number.checked_sub(1).map(key));
+        }
+        sim.call(0, &Sim::chain(key(0)), Call::Open);
+        chunks[1..].iter().for_each(|chunk| sim.evict(0, chunk.id));
+        let [first, second, rival] = [1, 2, 2].map(|number| sim.new_block(key(number)));
+        for chunk in [first, second] {
+            sim.begin(0, &Sim::chain(chunk.first_key), Call::Put(vec![chunk], Some(key(0))));
+        }
+        sim.run_for(Duration::from_micros(100));
+        sim.begin(1, &Sim::chain(key(2)), Call::Put(vec![rival], None));
+        sim.run_for(Duration::from_micros(25 * seed));
+        sim.crash(1, Crash::Kill);
+        sim.run_for(Duration::from_secs(2));
+        sim.wind_up(&[]).err().map(|violation| violation.promise)
+    };
+    let broken = || Vec::from_iter((0..60).filter_map(race));
+    assert_eq!(broken(), []);
+    assert!(Safeguard::ClaimsRenewLinks.turned_off(broken).contains(&Promise::Reachable));
 }
 
 /// About one random seed in 100,000 gets there, so this races the two puts on purpose.
