@@ -44,3 +44,15 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 - Without etcd, no host is replaced.
 - A group widens again when a host returns, which rewrites its chunks a second time.
 - Two sides of a partition that both reach etcd, and both have enough hosts, take turns at a record every few seconds. That costs copies and no data.
+
+## Measured
+
+`losses` with sessions, seed 9127, on a machine of 32 cores. It is **one run of each**, and the second waited 93 s for its processors, against 0.7 s.
+
+| code | `tail_ms` | `miss_ratio` | `node_us_per_turn` | `messages_per_turn` | `overhead_bytes_per_block` |
+|---|---|---|---|---|---|
+| before, 3+1 | 4,239 | 0.0074 | 28,010 | 88 | 1,392 |
+| groups, 6+2 | 1,912 | 0.0022 | 53,867 | 325 | 2,395 |
+
+No turn failed, and no block was wrong. Neither the remaining misses nor the added cost has been traced. Twice the fragments explains at most twice the messages.
+Suspects for the rest are that every holder surveys every record in a pass, and that `Passes` repeats an unfinished pass soon. A run with `cache_stripe = "3+1"` would tell width from mechanism.
