@@ -57,3 +57,6 @@ The bytes written to disk are within 1%. No run had a wrong block or a failed tu
 
 A copy is listed once it can be read, even if a fault has left it with less parity than its original. It then depends on repair.
 One simulated run of 50, with the repair that preceded recorded groups, missed a block whose fork had cut its chunk just before a link and a drive failed. The cause was not established.
+
+A fix was built that lists the copy only once it has as many spare fragments as its original. It was not kept, since nothing could be shown to need it.
+24 stories on four hosts passed with and without it: one holder's drives hung or failed, slow beforehand or not, and the home lost power 4 to 110 s after the cut. None of them lost packets, as that run did.
