@@ -74,15 +74,11 @@ impl Host {
         self.process.wait_until(timeout, probe).await
     }
 
-    /// Waits until the node has found what is on its drives.
+    /// Waits until the node has found what is on its drives, and their group is recorded.
     pub(crate) async fn wait_for_drives(&self, timeout: Duration) -> Result<()> {
         let client = self.connect(timeout).await?.with_timeout(PROBE_TIMEOUT);
-        let is_opening = async || -> tensorkeel_client::Result<bool> {
-            Ok(client.status().await?.disk.capacity_bytes == 0
-                && client.remains(&self.process.name).await?.is_opening_drives)
-        };
         let probe = || async {
-            match is_opening().await {
+            match client.remains(&self.process.name).await.map(|it| it.is_opening_drives) {
                 Ok(false) => Ok(()),
                 Ok(true) => Err("it is opening its drives".into()),
                 Err(error) => Err(error.to_string()),
