@@ -56,3 +56,23 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 
 No turn failed, and no block was wrong. Neither the remaining misses nor the added cost has been traced. Twice the fragments explains at most twice the messages.
 Suspects for the rest are that every holder surveys every record in a pass, and that `Passes` repeats an unfinished pass soon. A run with `cache_stripe = "3+1"` would tell width from mechanism.
+
+### A working day
+
+Old is 8c60e2a9, the released nodes, and new is 380d758f. They were built as in [the baseline](estuary-baseline.md), and took turns on a quiet machine of 32 cores in the table's order.
+Each trace is `bench/generate.py workday --seed N` with its whole set-up, **cut to the first 60 of its 120 s** to save time. Compare only within the table.
+3+1 was set by `TENSORKEEL_CACHE_STRIPE`, which the nodes inherit. The last column is how long the virtual cores waited for the host's, with both new runs of a seed counted together.
+
+| seed | code | `tail_ms` | of it, resolve and append | `p50_ms` | `node_us_per_turn` | `messages_per_turn` | `overhead_bytes_per_block` | waited, s |
+|---|---|---|---|---|---|---|---|---|
+| 7301 | old | 571 | 269, 301 | 1.40 | 22,720 | 23.9 | 2,723 | 0.4 |
+| 7301 | new, 6+2 | 465 | 343, 120 | 1.87 | 34,677 | 72.1 | 3,079 | 2.5 |
+| 7301 | new, 3+1 | 458 | 319, 138 | 1.70 | 25,430 | 34.5 | 2,172 | |
+| 7302 | old | 798 | 280, 494 | 1.59 | 28,386 | 25.2 | 3,453 | 0.5 |
+| 7302 | new, 3+1 | 566 | 489, 68 | 1.88 | 31,894 | 37.9 | 2,662 | 2.5 |
+| 7302 | new, 6+2 | 649 | 437, 203 | 1.95 | 41,755 | 74.0 | 4,053 | |
+| 7303 | old | 518 | 369, 148 | 1.44 | 23,181 | 24.3 | 3,169 | 0.4 |
+| 7303 | new, 6+2 | 494 | 396, 96 | 1.90 | 36,310 | 64.5 | 2,943 | 11.7 |
+| 7303 | new, 3+1 | 542 | 366, 174 | 1.85 | 27,378 | 33.8 | 2,127 | |
+
+The floors were 398, 453 and 415 ms. No run had a miss, a failed turn or a wrong block. None used `--verify all`.
