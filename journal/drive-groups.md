@@ -55,7 +55,7 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 | groups, 6+2 | 1,912 | 0.0022 | 53,867 | 325 | 2,395 |
 
 No turn failed, and no block was wrong. Neither the remaining misses nor the added cost has been traced. Twice the fragments explains at most twice the messages.
-Suspects for the rest are that every holder surveys every record in a pass, and that `Passes` repeats an unfinished pass soon. A run with `cache_stripe = "3+1"` would tell width from mechanism.
+Suspects for the rest are that every holder surveys every record in a pass, and that `Passes` repeats an unfinished pass soon. The runs below compare the widths.
 
 ### A working day
 
@@ -76,3 +76,21 @@ Each trace is `bench/generate.py workday --seed N` with its whole set-up, **cut 
 | 7303 | new, 3+1 | 542 | 366, 174 | 1.85 | 27,378 | 33.8 | 2,127 | |
 
 The floors were 398, 453 and 415 ms. No run had a miss, a failed turn or a wrong block. None used `--verify all`.
+
+- **The tail has not grown.** With 6+2 it was 5% to 19% shorter than the old code's on each seed, but the ranges overlap, so no gain is established. Neither width was better on every seed.
+- **Everything else costs more.** With 6+2 the median is 22% to 33% longer, the nodes' time 47% to 57% higher, and there are 2.7 to 3.0 times the messages.
+- **Width is most of the added time and messages, and little of the median.** With 3+1 those figures are 18% to 28%, 12% to 18%, and 1.4 to 1.5 times.
+  That remainder belongs to all changes between the two commits, and not to groups alone.
+
+### Width under losses
+
+The whole of `losses`, seed 7304, at 380d758f: **one run of each**, in this order. No turn failed, no block was wrong, and there were no incidents.
+
+| width | `tail_ms` | `p50_ms` | `miss_ratio` | `node_us_per_turn` | `messages_per_turn` | `disk_read_bytes` | `fallback_turns` | `unsaved_turns` | waited, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 6+2 | 2,982 | 2.02 | 0.0042 | 56,949 | 311 | 39.2 GB | 179 | 53 | 47.7 |
+| 3+1 | 5,510 | 1.59 | 0.0107 | 28,276 | 56 | 27.1 GB | 215 | 39 | 6.1 |
+
+So the added cost comes with the width: twice the nodes' time and 5.5 times the messages, for twice the fragments. Why it grows faster than the fragments is not known.
+6+2 still misses, although only two hosts are wiped at once. Whether the unsaved turns explain those misses was not traced.
+[`archive` has regressed](estuary-baseline.md#archive-again), and has not been run with 3+1.

@@ -33,7 +33,7 @@ In all ten runs, `failed_turns` and `wrong_blocks` were 0, no turn was shed or f
 
 **The new code's `archive` run cannot be compared.** During its 149 s the virtual cores waited 2,082 s for the physical host's, which is 14 of the 32 on average.
 In each of the other five turns they waited less than 4 s. A second run of the new code alone, at dae8913c, waited 292 s for its host. It had a tail of 815 ms, a median of 4.2, a miss ratio of 0.0019 and 6,877 µs a turn.
-The old code has not been run under such a disturbance, so a regression is not ruled out. Repeat this pair first.
+The old code has not been run under such a disturbance, so a regression is not ruled out. The pair was [repeated on later code](#archive-again).
 
 ## What differs by more than 10%
 
@@ -46,6 +46,19 @@ The old code has not been run under such a disturbance, so a regression is not r
 | archive (disturbed) | overhead by 16% | tail 28 times, median 17 times, nodes' time 2.2 times, payload cores 2.1 times, messages by 11%, misses where there were none |
 
 Overhead is lower on every workload, and no tail is more than 3% shorter. These runs do not say which change caused which difference.
+
+## Archive again
+
+One more pair, old first, on one trace of seed 7304. New is now 380d758f, which has [recorded groups and 6+2](drive-groups.md). Neither run had a miss, a failed turn or a wrong block.
+
+| code | `tail_ms` | `p50_ms` | `node_us_per_turn` | `messages_per_turn` | `overhead_bytes_per_block` | `disk_written_bytes` | `disk_read_bytes` | processor time, s | waited for the host, s |
+|---|---|---|---|---|---|---|---|---|---|
+| old | 33.5 | 2.22 | 5,395 | 29.0 | 174 | 20.6 GB | 3.7 GB | 513 | 21.5 |
+| new | 73.2 | 5.37 | 35,478 | 328.1 | 251 | 22.3 GB | 17.6 GB | 1,730 | 115.1 |
+
+**This is a regression.** The new run again waited longer for its host, so the size of the loss in time is uncertain. But waiting is unlikely to explain 11 times the messages and 4.8 times the bytes read:
+the far more disturbed run of bb820676 above sent 28.1 messages a turn. The cause therefore probably came after that commit. It has not been traced.
+One guess is that the reconciler surveys and reads chunks although no host has failed. Count messages by kind, and run 3+1, to test that.
 
 ## Not measured
 
