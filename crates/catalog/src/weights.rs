@@ -120,11 +120,23 @@ impl Catalog {
         uploads: &[Upload],
         holders: &[Member],
     ) -> Result<Model> {
+        Ok(self.claim_model_swap(name, before, after, uploads, holders).await?.0)
+    }
+
+    /// The same. For a deletion it also returns whether this very call has made it, and not another with equal arguments.
+    pub async fn claim_model_swap(
+        &self,
+        name: &ModelName,
+        before: &Model,
+        after: &Model,
+        uploads: &[Upload],
+        holders: &[Member],
+    ) -> Result<(Model, bool)> {
         // An incarnation never comes back, so members that pass one after another all held when the first did.
         let (last, earlier) = holders.split_at(holders.len().min(MAX_COMPARED_MEMBERS));
         for members in earlier.chunks(MAX_COMPARED_MEMBERS) {
             if !self.submit(Txn::when(self.unchanged(members), [], [])).await?.succeeded {
-                return self.model(name).await;
+                return Ok((self.model(name).await?, false));
             }
         }
 
@@ -146,14 +158,17 @@ impl Catalog {
                 Compare::modified_at(key, record.map_or(-1, |record| record.mod_revision))
             }
         };
-        let receipt = (before.aliases != after.aliases)
-            .then(|| Receipt::new(&self.keys, Some(name), after.generation, &encode(after)));
+        let signature = match uploads {
+            [Upload { state: UploadState::Deleted, .. }] => Some(rand::random::<[u8; 16]>().to_vec()),
+            _ => (before.aliases != after.aliases).then(|| encode(after).to_vec()),
+        };
+        let receipt = signature.map(|it| Receipt::new(&self.keys, Some(name), after.generation, &it));
         writes.extend(receipt.as_ref().map(Receipt::put));
         let swap = Txn::when(self.unchanged(last).chain([same]), writes, []);
         let ops = [swap.into()].into_iter().chain(receipt.as_ref().map(Receipt::get));
         let (model, records) = self.transact_on_model(name, ops.collect()).await?;
         let has_landed = receipt.map_or(Ok(false), |receipt| receipt.is_among(&records))?;
-        Ok(if has_landed { after.clone() } else { model })
+        Ok((if has_landed { after.clone() } else { model }, has_landed))
     }
 
     /// Records `holders` as the holders of `placement_group`. This is the moment at which its shards are saved.

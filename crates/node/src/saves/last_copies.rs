@@ -41,7 +41,7 @@ pub(crate) struct LastCopies {
     taken_by: RefCell<BTreeMap<PlacementGroupId, NodeId>>,
     /// The processes that are silent or stopping, and are not asked again in this round.
     absent: RefCell<BTreeSet<NodeId>>,
-    /// A read has gone unanswered, and so has a try to list a new holder. Neither is waited for twice.
+    /// A read has gone unanswered in this round, and a try to list a new holder has at all. Neither is waited for twice.
     is_etcd_slow: Cell<bool>,
     is_etcd_down: Cell<bool>,
 }
@@ -58,12 +58,9 @@ impl LastCopies {
     /// The versions of which this node has, or may have, the last live copy.
     pub(crate) fn versions(&self) -> Vec<String> {
         let uploads = BTreeSet::from_iter(self.at_stake.borrow().iter().map(|id| id.upload));
-        let name = |id| {
-            let known = self.shipments.borrow().get(&id).cloned();
-            match known.or_else(|| self.saves.models.recall_shipment(id)) {
-                Some(Shipment { upload, .. }) => format!("{}@{}", upload.model, upload.version),
-                None => format!("the upload {id}"),
-            }
+        let name = |id| match self.last_known(id) {
+            Some(Shipment { upload, .. }) => format!("{}@{}", upload.model, upload.version),
+            None => format!("the upload {id}"),
         };
         Vec::from_iter(BTreeSet::from_iter(uploads.into_iter().map(name)))
     }
@@ -111,6 +108,8 @@ impl LastCopies {
             loop {
                 let due = self.at_stake.borrow().clone();
                 stream::iter(&due).for_each_concurrent(CONCURRENT_COPIES, |&id| self.place(id)).await;
+                let left = self.at_stake.borrow().iter().map(|id| id.upload).collect();
+                self.drop_irrelevant(left).await;
                 match self.at_stake.borrow().len() {
                     0 => return,
                     left if left < due.len() => until = Instant::now() + patience,
@@ -121,6 +120,7 @@ impl LastCopies {
                 self.saves.is_handing_over.set(false);
                 sleep(RETRY_PAUSE).await;
                 self.absent.take();
+                self.is_etcd_slow.set(false);
             }
         };
         let hang = async {
@@ -142,6 +142,15 @@ impl LastCopies {
         self.saves.is_handing_over.set(false);
     }
 
+    /// Reads the records of `uploads` again, since a version may be deleted at any moment of a long stop.
+    ///
+    /// The files here do not tell, because other versions may share some of them.
+    async fn drop_irrelevant(&self, uploads: BTreeSet<UploadId>) {
+        let irrelevant = self.read_records(uploads).await;
+        let held = BTreeSet::from_iter(self.saves.disk().placement_groups());
+        self.at_stake.borrow_mut().retain(|id| held.contains(id) && !irrelevant.contains(&id.upload));
+    }
+
     /// Reads the records of `uploads`, and returns those on which no saved version can come to rely.
     async fn read_records(&self, uploads: BTreeSet<UploadId>) -> BTreeSet<UploadId> {
         // The mark fails every commit that is on its way. So an upload that is open after it stays open, or is
@@ -156,12 +165,16 @@ impl LastCopies {
         let read = async |&id: &UploadId| {
             let fresh = self.ask_etcd(self.saves.models.shipment(id)).await;
             let is_irrelevant = matches!(&fresh, Some(Some(it)) if it.upload.state != UploadState::Saved);
-            let shipment = fresh.unwrap_or_else(|| self.saves.models.recall_shipment(id));
+            let shipment = fresh.unwrap_or_else(|| self.last_known(id));
             self.shipments.borrow_mut().extend(shipment.map(|it| (id, it)));
             is_irrelevant.then_some(id)
         };
         let reads = stream::iter(&uploads).map(read).buffer_unordered(CONCURRENT_PINGS);
         reads.filter_map(std::future::ready).collect().await
+    }
+
+    fn last_known(&self, id: UploadId) -> Option<Shipment> {
+        self.shipments.borrow().get(&id).cloned().or_else(|| self.saves.models.recall_shipment(id))
     }
 
     async fn ask_etcd<T>(&self, read: impl Future<Output = Result<T>>) -> Option<T> {
@@ -191,6 +204,10 @@ impl LastCopies {
 
     /// Tries one receiver after the other.
     async fn place(&self, id: PlacementGroupId) {
+        let is_settled = async || {
+            self.drop_irrelevant([id.upload].into()).await;
+            !self.at_stake.borrow().contains(&id)
+        };
         let Some(order) = self.order(id) else {
             // It has been deleted, or given up to two others.
             self.at_stake.borrow_mut().remove(&id);
@@ -200,6 +217,9 @@ impl LastCopies {
         for (tried, &receiver) in receivers.iter().enumerate() {
             if self.absent.borrow().contains(&receiver) {
                 continue;
+            }
+            if is_settled().await {
+                return;
             }
             match self.give(receiver, &order).await {
                 Ok(()) => {

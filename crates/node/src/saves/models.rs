@@ -79,12 +79,15 @@ impl Models {
         if generation != Some(before.generation) {
             return Ok(Response::Generation(before.generation));
         }
-        let swap =
-            timeout_at(deadline, self.catalog.swap_model(&name, &before, &next.model, &next.uploads, &[]));
+        let swap = timeout_at(
+            deadline,
+            self.catalog.claim_model_swap(&name, &before, &next.model, &next.uploads, &[]),
+        );
         let after = swap.await.map_err(|_| Error::Unconfirmed("etcd did not answer in time".into()))?;
-        let after = after.map_err(|error| Error::Unconfirmed(error.to_string()))?;
+        let (after, is_own) = after.map_err(|error| Error::Unconfirmed(error.to_string()))?;
         self.remember(&name, &after);
-        if edit.apply(&name, &after)?.is_some() {
+        // Of two callers that delete one version at once, the second is answered as if it had come later.
+        if edit.apply(&name, &after)?.is_some() || matches!(edit, Edit::Delete(..)) && !is_own {
             return Ok(Response::Generation(after.generation));
         }
         let noted = timeout_at(deadline, self.note_on_disk((deadline - Instant::now()) / 2)).await;

@@ -93,12 +93,19 @@ fn prunes_beside_a_trainer_and_each_other_leave_exactly_the_last_versions() {
         let sim = Sim::start(Shape::in_memory(3)).await;
         let clients = [0, 1, 2].map(|host| sim.client(host));
         publish(&clients[0], 0, 0).await?;
+        let mut deleted = Vec::new();
         for step in 1..12 {
             let train = async { Ok(publish(&clients[0], step, step).await?) };
-            futures::try_join!(train, prune(&clients[1], 3), prune(&clients[2], 3))?;
+            let ((), one, other) = futures::try_join!(train, prune(&clients[1], 4), prune(&clients[2], 4))?;
+            let (third, fourth) = futures::try_join!(
+                prune(&clients[1], 3 + step % 2 * 2),
+                prune(&clients[1], 3 + step % 2 * 2)
+            )?;
+            deleted.extend([one, other, third, fourth].concat());
         }
-        prune(&clients[0], 3).await?;
+        deleted.extend(prune(&clients[0], 3).await?);
 
+        assert_eq!(deleted.len(), 9, "each deletion is reported once: {deleted:?}");
         let models = clients[0].models().await?;
         let left = models.values().flat_map(|model| model.versions.keys()).map(|it| it.as_str());
         assert_eq!(Vec::from_iter(left), ["10", "11", "9"]);
@@ -127,5 +134,32 @@ fn a_rollout_ends_although_its_node_hears_of_the_deletion_only_once_that_is_arch
             Ok(())
         })
         .await
+    });
+}
+
+#[test]
+fn versions_that_are_deleted_during_a_stop_neither_fail_it_nor_hold_it_up() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        for step in (0..16).map(|step: u32| step.to_string()) {
+            let shards = vec![("shared".into(), "shared".into()), ("own".into(), step.clone().into())];
+            sim.client(0).publish(MODEL, &step, Source::Buffers(shards)).await?;
+        }
+        sim.pause(1);
+        let delete = async {
+            sim.rest(1).await;
+            for step in 4..16 {
+                sim.client(2).delete_version(MODEL, &step.to_string()).await?;
+            }
+            Ok(())
+        };
+
+        let stop = async { tokio::time::timeout(Duration::from_secs(20), sim.terminate(0)).await? };
+        futures::try_join!(stop, delete)?;
+
+        for step in 0..4 {
+            sim.eventually(async || Ok(sim.client(2).weights(MODEL, &step.to_string()).await?)).await?;
+        }
+        Ok(())
     });
 }
