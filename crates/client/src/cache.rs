@@ -34,16 +34,20 @@ impl Cache {
     /// same keys and versions. Every rank must make each open, fork, append and put, and repeat it if the others do.
     /// An append or a put returns only once all have made it, and is `Unavailable` if they have not by its timeout.
     /// Any one rank may read, free or move a session.
+    ///
+    /// The client is that rank until it is dropped. Writes are `Unavailable` while the node cannot tell which clients
+    /// are of one engine, so engines that share a host and a namespace should use [`Self::for_rank_of`].
     pub fn for_rank(&self, rank: u32, ranks: u32) -> Result<Self> {
-        Part::new(rank, ranks).map(|part| self.with_part(part))
+        self.for_rank_of("", rank, ranks)
     }
 
-    /// The same rank's cache, whose calls are joined only with those of ranks that give this name.
-    ///
-    /// Engines that share a host and a namespace need different names, or a put may join parts from both.
-    #[must_use]
-    pub fn of_engine(&self, name: &str) -> Self {
-        self.with_part(self.client.part.of_engine(name))
+    /// As [`Self::for_rank`]. Its calls are joined only with those of ranks that name the same `engine`.
+    pub fn for_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
+        let part = Part::new(rank, ranks)?.of_engine(engine);
+        if part != Part::WHOLE && !part.is_named() {
+            self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
+        }
+        Ok(self.with_part(part))
     }
 
     // This shares blocks between tensor-parallel sizes. Off because it gives wrong bytes for most layouts. Use it if

@@ -146,6 +146,11 @@ impl Client {
         self.connection(deadline).await?.call(request, effect, deadline).await
     }
 
+    /// Sends `request` at once if the node is up, and waits for nothing.
+    pub(crate) fn tell(&self, request: Request) {
+        drop(self.endpoint.current.lock().wire.call(request, u64::MAX));
+    }
+
     /// A call that changes something and is answered by [`Response::Done`].
     pub(crate) async fn command(&self, request: Request) -> Result<()> {
         answered!(self.call(request, Effect::Writes).await?, Response::Done => ())

@@ -51,8 +51,9 @@ impl Client {
         engine: &str,
         any_ranks: bool,
     ) -> PyResult<Cache> {
-        let cache = self.0.get()?.cache(namespace).and_then(|cache| cache.for_rank(rank.0, ranks.0));
-        let cache = cache.or_raise()?.of_engine(engine);
+        let cache =
+            self.0.get()?.cache(namespace).and_then(|cache| cache.for_rank_of(engine, rank.0, ranks.0));
+        let cache = cache.or_raise()?;
         Ok(Cache(Local::new(if any_ranks { cache.for_any_ranks() } else { cache })))
     }
 

@@ -38,6 +38,8 @@ pub enum JointRequest {
     Write(JointWrite),
     /// Is answered alike for the ranks that ask it at about the same moment.
     Search(Search),
+    /// Says only that the caller is this rank, so that the node knows of it before anybody writes.
+    Enlist(Namespace),
 }
 
 /// The [`KeyRequest`]s that look for blocks.
@@ -105,6 +107,11 @@ impl Part {
         } else {
             Self { engine: KeyHash::of(name.as_bytes()).to_bits(), ..self }
         }
+    }
+
+    /// Whether it has the name of its engine.
+    pub fn is_named(self) -> bool {
+        self.engine != 0
     }
 
     /// The same for blocks that any number of ranks may cut.
@@ -236,6 +243,16 @@ impl From<Search> for KeyRequest {
 }
 
 impl JointRequest {
+    /// That of its blocks.
+    pub fn namespace(&self) -> Namespace {
+        match self {
+            Self::Open(opening) => opening.session().namespace,
+            Self::Write(write) => write.destination().namespace().clone(),
+            Self::Search(search) => search.query().namespace.clone(),
+            Self::Enlist(namespace) => namespace.clone(),
+        }
+    }
+
     /// What the rank with `part` sends. An engine's only rank has nobody to wait for.
     pub fn by(self, part: Part) -> Request {
         match (part, self) {

@@ -20,7 +20,7 @@ use super::account::{Charge, Permit};
 use super::fate::{FateReport, Recipient};
 use super::feed::{Backlog, Batch, Feed};
 use super::gate::Gate;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Presence};
 use super::pace::Pace;
 use super::places::Places;
 use super::reservation::{Reservation, Share, SharedDraft, check_fit};
@@ -111,10 +111,8 @@ impl Engine {
         joint.unwrap_or_else(|| FateReport::new(Recipient::Engine(self.outbox.clone(), call)))
     }
 
-    /// Tells at any later time whether the engine has closed its socket.
-    pub(crate) fn has_left(&self) -> impl Fn() -> bool + use<> {
-        let outbox = self.outbox.clone();
-        move || outbox.is_closed()
+    pub(crate) fn presence(&self) -> Presence {
+        Presence(Rc::downgrade(&self.outbox))
     }
 
     /// Has the fate of `call` go to `reports` instead, if that change begins before the result is dropped.

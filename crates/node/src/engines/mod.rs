@@ -47,6 +47,7 @@ pub(crate) use self::feed::{Feed, Missed};
 pub(crate) use self::gate::{Gate, Refusal, Seat};
 pub(crate) use self::listener::Listener;
 use self::outbox::Outbox;
+pub(crate) use self::outbox::Presence;
 pub(crate) use self::places::{Place, Places};
 pub(crate) use self::reservation::{Reservation, Share, SharedDraft};
 use self::socket::Socket;

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::mem;
+use std::rc::Weak;
 
 use tensorkeel_core::engine::{Answer, MAX_FRAME_BYTES};
 use tensorkeel_core::{Error, Protocol, frame};
@@ -25,6 +26,23 @@ pub(super) struct Outbox {
     closed: Cell<bool>,
     filled: Notify,
     drained: Notify,
+}
+
+/// Stands for one engine's connection, also after that has ended.
+#[derive(Clone)]
+pub(crate) struct Presence(pub(super) Weak<Outbox>);
+
+impl Presence {
+    /// Whether the engine has closed its socket.
+    pub(crate) fn has_left(&self) -> bool {
+        self.0.upgrade().is_none_or(|outbox| outbox.is_closed())
+    }
+}
+
+impl PartialEq for Presence {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
 }
 
 impl Outbox {

@@ -4,6 +4,7 @@
 //! that all of those ranks get the same answer. A call that the other ranks do not join by its deadline writes nothing.
 
 mod opens;
+mod rosters;
 mod searches;
 mod writes;
 
@@ -14,6 +15,7 @@ use tensorkeel_core::engine::{JointRequest, Part, Request, Response};
 use tokio::time::Instant;
 
 use self::opens::Opens;
+use self::rosters::Rosters;
 use self::searches::Searches;
 use self::writes::Writes;
 use crate::engines::Engine;
@@ -21,14 +23,20 @@ use crate::sessions::Sessions;
 
 pub(crate) struct Ranks {
     opens: Rc<Opens>,
+    rosters: Rc<Rosters>,
     searches: Searches,
     writes: Writes,
 }
 
 impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>) -> Self {
-        let opens = Opens::new(sessions);
-        Self { writes: Writes::new(opens.clone()), opens, searches: Searches::default() }
+        let (opens, rosters) = (Opens::new(sessions), Rc::<Rosters>::default());
+        Self {
+            writes: Writes::new(opens.clone(), rosters.clone()),
+            opens,
+            rosters,
+            searches: Searches::default(),
+        }
     }
 
     /// Answers one rank. For one of the ranks it has `serve` answer the request of them all.
@@ -39,7 +47,9 @@ impl Ranks {
         deadline: Instant,
         serve: impl AsyncFnOnce(Request, Instant) -> Result<Response>,
     ) -> Result<Response> {
+        self.rosters.enlist(&request.namespace(), part, engine.presence())?;
         match request {
+            JointRequest::Enlist(_) => Ok(Response::Done),
             JointRequest::Open(opening) => {
                 let session = opening.session();
                 let open = async |request| {

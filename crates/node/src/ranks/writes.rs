@@ -18,11 +18,13 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::opens::Opens;
-use crate::engines::{Engine, FateReport, Reservation, Share, SharedDraft};
+use super::rosters::Rosters;
+use crate::engines::{Engine, FateReport, Presence, Reservation, Share, SharedDraft};
 use crate::session_lock::{SessionLock, SessionLocks};
 
 pub(super) struct Writes {
     opens: Rc<Opens>,
+    rosters: Rc<Rosters>,
     barriers: RefCell<HashMap<Subject, Barrier<Waiting>>>,
     /// Keeps an append from passing an earlier one that is still being put together.
     order: SessionLocks,
@@ -43,9 +45,7 @@ struct Call {
     share: Option<Share>,
     report: Option<Rc<FateReport>>,
     deadline: Instant,
-    /// Only compared.
-    connection: *const Engine,
-    has_left: Box<dyn Fn() -> bool>,
+    connection: Presence,
 }
 
 struct Waiting {
@@ -70,9 +70,9 @@ enum Outcome {
 }
 
 impl Writes {
-    pub(super) fn new(opens: Rc<Opens>) -> Self {
+    pub(super) fn new(opens: Rc<Opens>, rosters: Rc<Rosters>) -> Self {
         let (barriers, order, last_call) = Default::default();
-        Self { opens, barriers, order, last_call }
+        Self { opens, rosters, barriers, order, last_call }
     }
 
     pub(super) async fn write(
@@ -88,14 +88,7 @@ impl Writes {
             JointWrite::Append(append) => append.wants_report.then(|| engine.report_fate(append.call)),
             _ => None,
         };
-        let call = Call {
-            write,
-            share,
-            report,
-            deadline,
-            connection: engine,
-            has_left: Box::new(engine.has_left()),
-        };
+        let call = Call { write, share, report, deadline, connection: engine.presence() };
         let outcome = match self.wait(part, call).await {
             Woken::With(outcome) => outcome,
             Woken::ToLead(calls, others, place) => {
@@ -151,8 +144,9 @@ impl Writes {
         let mut barriers = self.barriers.borrow_mut();
         let barrier = barriers.entry(subject.clone()).or_insert_with(|| Barrier::new(part.ranks()));
         // A handle has one change under way. And a dead rank's call would take the place of its successor's.
-        let is_given_up =
-            |rank, earlier: &Waiting| rank == part.rank() && session.is_some() || (earlier.call.has_left)();
+        let is_given_up = |rank, earlier: &Waiting| {
+            rank == part.rank() && session.is_some() || earlier.call.connection.has_left()
+        };
         while let Some(earlier) = barrier.withdraw_oldest(is_given_up) {
             earlier.fail(Error::Unavailable("this rank has sent a later change to the session".into()));
         }
@@ -199,7 +193,12 @@ impl Writes {
         let deadline = calls.iter().map(|call| call.deadline).min().expect("there is a rank");
         let (mut write, destination) = (calls[0].write.clone(), calls[0].write.destination());
         let mut others = calls.iter().enumerate().skip(1);
-        others.try_for_each(|(rank, call)| check_agreement(&write, &call.write, rank)).inspect_err(|_| {
+        let mut agreement = others.try_for_each(|(rank, call)| check_agreement(&write, &call.write, rank));
+        if agreement.is_ok() {
+            let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
+            agreement = self.rosters.check(destination.namespace(), part, &writers).await;
+        }
+        agreement.inspect_err(|_| {
             destination.session().into_iter().for_each(|session| self.opens.forget(session, part));
         })?;
         let _lock = match place {

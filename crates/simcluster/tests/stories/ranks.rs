@@ -17,8 +17,12 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const SIZES: [usize; 2] = [40, 40_008];
 
 async fn connect(host: usize, rank: u32) -> Result<Cache> {
+    connect_as("", host, rank).await
+}
+
+async fn connect_as(engine: &str, host: usize, rank: u32) -> Result<Cache> {
     let client = Client::connect(format!("/run/host-{host}")).await?;
-    Ok(client.with_timeout(TIMEOUT).cache(NAMESPACE)?.for_rank(rank, RANKS)?)
+    Ok(client.with_timeout(TIMEOUT).cache(NAMESPACE)?.for_rank_of(engine, rank, RANKS)?)
 }
 
 async fn engine(host: usize) -> Result<Vec<Cache>> {
@@ -188,9 +192,10 @@ fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
             let name = format!("agent-{number}");
             let alone = append(&open(&engine[..3], &name).await?, 0..2, len).await;
             ensure!(alone.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{alone:?}");
-            let handles = open(&engine, &name).await?;
+            let mut handles = open(&engine, &name).await?;
             all_stored(append(&handles, 0..2, len).await)?;
 
+            handles.pop();
             engine[3] = connect(0, 3).await?;
             let restart = async {
                 sleep(TIMEOUT / 10).await;
@@ -230,13 +235,14 @@ fn every_rank_learns_that_an_unconfirmed_append_has_landed() {
 fn a_killed_rank_leaves_no_memory_and_no_call_behind() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
-        let engine = engine(0).await?;
+        let engine = try_join_all((0..RANKS).map(|rank| connect_as("one", 0, rank))).await?;
         for (victim, len) in [0, 3].into_iter().flat_map(|victim| SIZES.map(|len| (victim, len))) {
             let first = (len + 10 * victim) as u64;
             let rank = Host::add().spawn("rank", move || {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
                 runtime.block_on(async {
-                    let cache = connect(0, victim as u32).await.unwrap().with_timeout(100 * TIMEOUT);
+                    let cache =
+                        connect_as("one", 0, victim as u32).await.unwrap().with_timeout(100 * TIMEOUT);
                     drop(cache.put(parts(victim, first..first + 2, len)).await);
                 });
             });
@@ -378,7 +384,7 @@ fn two_engines_on_one_host_do_not_mix_their_puts() {
         for (first, names) in [(0, ["one", "other"]), (10, ["", ""])] {
             let sent = |engine: usize, rank: usize| parts(engine << 4 | rank, first..first + 2, SIZES[0]);
             let put = async |(place, (engine, rank)): (u32, (usize, usize))| {
-                let cache = connect(0, rank as u32).await.unwrap().of_engine(names[engine]);
+                let cache = connect_as(names[engine], 0, rank as u32).await.unwrap();
                 sleep(TIMEOUT / 20 * place).await;
                 cache.put(sent(engine, rank)).await
             };
@@ -389,6 +395,36 @@ fn two_engines_on_one_host_do_not_mix_their_puts() {
                 let found = contents(&cache.resolve(&keys(first..first + 2)).await?);
                 let expected = if are_named { sent(1, rank) } else { Vec::new() };
                 ensure!(found == expected);
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn unnamed_engines_write_nothing_together_when_each_rank_comes_once() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(3)).await;
+        let put = async |engine: &[Cache], at: u64, len| {
+            let put = |(rank, cache)| Cache::put(cache, parts(rank, at..at + 1, len));
+            join_all(engine.iter().enumerate().map(put)).await
+        };
+        for (host, have_written) in [false, true].into_iter().enumerate() {
+            let mut engines = Vec::new();
+            for at in [1, 2] {
+                let engine = engines.push_mut(engine(host).await?);
+                ensure!(!have_written || put(engine, at, SIZES[0]).await.iter().all(Result::is_ok));
+            }
+            let mixed = [&engines[0][..2], &engines[1][2..]].concat();
+            for len in SIZES {
+                let puts = put(&mixed, 0, len).await;
+                ensure!(puts.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{puts:?}");
+                let appends = append(&open(&mixed, "agent").await?, 0..1, len).await;
+                ensure!(appends.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{appends:?}");
+            }
+            ensure!(mixed[0].prefix_len(&keys(0..1)).await? == 0);
+            for (at, engine) in (3..).zip(&engines) {
+                ensure!(put(engine, at, SIZES[1]).await.iter().all(|it| it.is_ok() == have_written));
             }
         }
         Ok(())

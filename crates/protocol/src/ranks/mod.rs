@@ -1,7 +1,10 @@
 //! Decides which calls of an engine's ranks belong together, and whether they agree.
 
+mod roster;
+
 use std::collections::VecDeque;
 
+pub use roster::Roster;
 use tensorkeel_core::engine::{JointWrite, NewBlocks, Part};
 use tensorkeel_core::{Error, Result};
 
