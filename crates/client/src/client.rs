@@ -106,6 +106,14 @@ impl Client {
         Self { state, ..self.clone() }
     }
 
+    /// Checks that an append of so many `blocks` has all of its state.
+    pub(crate) fn check_state(&self, blocks: usize) -> Result<()> {
+        match self.state as usize <= blocks {
+            true => Ok(()),
+            false => Err(Error::Invalid(format!("{} blocks of {blocks} cannot be state", self.state))),
+        }
+    }
+
     /// The name of the node.
     pub fn node(&self) -> Name {
         self.endpoint.current.lock().welcome.name.clone()

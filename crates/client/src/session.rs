@@ -150,7 +150,7 @@ impl Session {
 
     /// Keeps only the first `len` blocks.
     pub async fn truncate(&self, len: u32) -> Result<()> {
-        self.replace_from(len, Vec::new()).await.map(drop)
+        self.with_state(0).replace_from(len, Vec::new()).await.map(drop)
     }
 
     /// The longest prefix of the session that can be had, pinned in local memory.
@@ -241,6 +241,7 @@ impl Session {
 
     /// Any change, for a caller that can be interrupted after it. The handle advances only once that has accepted it.
     pub async fn commit(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Committed> {
+        self.client.check_state(blocks.len())?;
         self.send(position, Unsent::new(self.shared.id.namespace.clone(), self.client.part, blocks)?).await
     }
 

@@ -125,7 +125,8 @@ impl ChunkRef {
             || has_copy && (self.first_key, self.original()) == (other.first_key, other.original())
     }
 
-    fn original(self) -> NonZeroU32 {
+    /// 31 bits that stay the same when it is cut short, or replaced by a copy of its front.
+    pub fn original(self) -> NonZeroU32 {
         let own = || NonZeroU32::new(u128::from_le_bytes(self.id.0.0) as u32 >> 1);
         self.cut.original().or_else(own).unwrap_or(NonZeroU32::MIN)
     }

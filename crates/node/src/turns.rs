@@ -117,7 +117,7 @@ impl Turns {
         let bytes = append.new.blocks.iter().map(|block| u64::from(block.len)).sum();
         let session = append.session.clone();
         let (handle, milestone) = self.sessions.append(engine, append, deadline).await?;
-        self.prefixes.keep_milestone(&session, milestone);
+        milestone.into_iter().for_each(|it| self.prefixes.keep_milestone(&session, it));
         self.gauges.turn(&session);
         self.spares.appended(&session, bytes);
         // The only follower that the engine waits for: its next request may go to any host, with these keys.

@@ -246,6 +246,12 @@ pub struct AttachedTo {
     /// The chain belongs to the session that stood at this position in that session's shard.
     #[prost(message, optional, tag = "5")]
     pub bound_at: Option<Stamp>,
+    /// If the chain is a hybrid's state, how many of the session's blocks it follows,
+    #[prost(uint32, optional, tag = "6")]
+    pub anchor_blocks: Option<u32>,
+    /// and 31 bits of the id of the chunk in which the last of those was appended.
+    #[prost(uint32, tag = "7")]
+    pub anchor_chunk: u32,
 }
 
 /// Chunks in columns, which need no tag for each chunk. A column that is added later is empty in earlier files.

@@ -334,8 +334,8 @@ impl Taking<'_> {
             let context = rewritten.as_ref().unwrap_or(&session.context);
             let write = context.prepare(MAX_CALL_BLOCKS as u32, &self.stage.contents);
             let end = at + write.blocks.len() as u32;
-            let turn =
-                turn.with_state(self.stage.trace.header.state_blocks().saturating_sub(context.len() - end));
+            let state = self.stage.trace.header.state_blocks().saturating_sub(context.len() - end);
+            let turn = turn.with_state(state.min(end - at));
 
             let certain = (session.doubtful_from, session.longest);
             (session.doubtful_from, session.longest) = (Some(at), session.longest.max(end));

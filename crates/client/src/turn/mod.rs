@@ -207,6 +207,7 @@ impl Turn {
     /// If the turn has [fallen back](Self::fell_back) when this returns, the blocks were put and not appended.
     /// If a shard that the put needs is down too, it returns no versions, and counts the blocks as [unsaved](Self::unsaved).
     pub async fn append(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        self.cache.client.check_state(blocks.len())?;
         let end = blocks.last().map(|(key, _)| (at.saturating_add(blocks.len() as u32), key.clone()));
         let call = self.for_one_call();
         let appended = match call.session() {
@@ -245,7 +246,7 @@ impl Turn {
             state.end.clone().filter(|_| has_any)
         };
         if let Some((at, _)) = end {
-            self.append(at, Vec::new()).await?;
+            self.with_state(0).append(at, Vec::new()).await?;
             self.state.lock().end = end;
         }
         Ok(())

@@ -16,7 +16,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
-use tensorkeel_protocol::state::{Command, PutFor, Verdict};
+use tensorkeel_protocol::state::{Anchor, Command, PutFor, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
@@ -25,7 +25,7 @@ use super::recent::Found;
 use super::search::MAX_LOOKUP_KEYS;
 use crate::engines::Engine;
 use crate::session_lock::SessionLock;
-use crate::sessions::Lineage;
+use crate::sessions::{Lineage, Milestone};
 use crate::store::Need;
 
 /// The put of a milestone outlasts the takeover of a shard.
@@ -57,12 +57,12 @@ impl Prefixes {
         let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, 0, deadline).await?;
-        self.put_sealed(namespace, after, (blocks, chunks), attachment, deadline).await
+        self.put_sealed(namespace, after, (blocks, chunks), (attachment, None), deadline).await
     }
 
     /// Puts a state of `session` behind its turn, so that its keys find it after a crash or a rewind.
-    pub(crate) fn keep_milestone(self: &Rc<Self>, session: &SessionId, chunks: Vec<Chunk>) {
-        if chunks.is_empty() || self.store.disks().is_driveless() {
+    pub(crate) fn keep_milestone(self: &Rc<Self>, session: &SessionId, (chunks, anchor): Milestone) {
+        if self.store.disks().is_driveless() {
             return;
         }
         let (this, session) = (self.clone(), session.clone());
@@ -71,8 +71,9 @@ impl Prefixes {
                 (session.namespace.clone(), chunks.iter().flat_map(Chunk::infos).collect());
             let (attachment, deadline) =
                 (Attachment { session, was_opened: true }, Instant::now() + MILESTONE_TIME);
-            if let Err(error) =
-                this.put_sealed(namespace, None, (blocks, chunks), Some(attachment), deadline).await
+            if let Err(error) = this
+                .put_sealed(namespace, None, (blocks, chunks), (Some(attachment), Some(anchor)), deadline)
+                .await
             {
                 tracing::debug!(%error, "a state was not kept as a milestone");
             }
@@ -84,11 +85,11 @@ impl Prefixes {
         namespace: Namespace,
         after: Option<Key>,
         (blocks, chunks): (Vec<BlockInfo>, Vec<Chunk>),
-        attachment: Option<Attachment>,
+        (attachment, anchor): (Option<Attachment>, Option<Anchor>),
         deadline: Instant,
     ) -> Result<Vec<Version>> {
         let put_for = match &attachment {
-            Some(to) => Some(Box::pin(self.sessions.put_for(to, deadline)).await),
+            Some(to) => Some(Box::pin(self.sessions.put_for(to, anchor, deadline)).await),
             None => None,
         };
         let repeats = earlier_places(&blocks);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt};
 use tensorkeel_core::{KeyId, Namespace, SessionId, ShardId};
-use tensorkeel_protocol::state::{Command, Link, LinkOp, SessionOp};
+use tensorkeel_protocol::state::{Anchor, Command, Link, LinkOp, SessionOp};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
@@ -31,7 +31,11 @@ const COMMITS_AT_ONCE: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sweeps for the shards and hints that this node keeps.
-pub(super) async fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>, peek: Rc<Peek<(), Standing>>) {
+pub(super) async fn sweep(
+    directory: Rc<Directory>,
+    index: Rc<KeyIndex>,
+    peek: Rc<Peek<Option<Anchor>, Standing>>,
+) {
     let mut pause = MIN_PAUSE;
     loop {
         // Nodes that started together should not all ask together.
@@ -57,7 +61,8 @@ pub(super) async fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>, peek: R
         while let batch = Vec::from_iter(chains.by_ref().take(MAX_QUESTIONS))
             && !batch.is_empty()
         {
-            let questions = batch.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
+            let questions =
+                batch.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), None));
             let answers = peek.ask(questions.collect()).await;
             let mut absent = Vec::new();
             for ((namespace, chain), standing) in batch.into_iter().zip(answers) {
@@ -81,7 +86,7 @@ pub(super) async fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>, peek: R
 /// A hint has no stamp to compare, and an owner that has been deposed knows nothing of the chains that were made since.
 async fn confirm_ends(
     directory: &Rc<Directory>,
-    peek: &Peek<(), Standing>,
+    peek: &Peek<Option<Anchor>, Standing>,
     mut chains: Vec<SessionId>,
 ) -> Vec<SessionId> {
     let shard_of = |chain: &SessionId| Some(directory.machine().topology().shard_at(chain.slot())?.shard);
@@ -97,7 +102,7 @@ async fn confirm_ends(
     let stamps = BTreeMap::from_iter(stamps.into_iter().flatten());
     let stamp_of = |chain: &SessionId| stamps.get(&shard_of(chain)?).copied();
     chains.retain(|chain| stamp_of(chain).is_some());
-    let answers = peek.ask(chains.iter().map(|chain| (chain.clone(), ())).collect()).await;
+    let answers = peek.ask(chains.iter().map(|chain| (chain.clone(), None)).collect()).await;
     let has_ended = |(chain, standing): &(SessionId, Option<Standing>)| matches!((standing, stamp_of(chain)), (Some((None, as_of)), Some(now)) if *as_of >= now);
     chains.into_iter().zip(answers).filter(has_ended).map(|(chain, _)| chain).collect()
 }

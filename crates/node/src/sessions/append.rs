@@ -10,7 +10,7 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::disk::is_milestone;
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
-use tensorkeel_protocol::state::{Command, Verdict};
+use tensorkeel_protocol::state::{Anchor, Command, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
@@ -19,14 +19,16 @@ use crate::engines::{Engine, FateReport};
 use crate::session_lock::SessionLock;
 use crate::store::Cached;
 
+/// The chunks of a state that is to [outlast its replacement](is_milestone), and the blocks that it follows.
+pub(crate) type Milestone = (Vec<Chunk>, Anchor);
+
 impl Sessions {
-    /// It also gives the chunks of its state, if that is a [milestone](is_milestone).
     pub(crate) async fn append(
         self: &Rc<Self>,
         engine: &Engine,
         append: Append,
         deadline: Instant,
-    ) -> Result<(Handle, Vec<Chunk>)> {
+    ) -> Result<(Handle, Option<Milestone>)> {
         let Append { session, handle, at, truncate, new, state, wants_report, call } = append;
         let report = wants_report.then(|| engine.report_fate(call));
         let blocks = new.blocks.len() as u32;
@@ -70,7 +72,7 @@ impl Sessions {
         {
             self.holdings.touch(&session, |_, _| true);
         }
-        Ok((self.current(&session, Handle { len, ..handle }), milestone.unwrap_or_default()))
+        Ok((self.current(&session, Handle { len, ..handle }), milestone.flatten()))
     }
 
     /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
@@ -184,12 +186,12 @@ pub(super) fn bytes_of(chunks: &[Chunk]) -> u64 {
 }
 
 /// The state among `chunks`, if it is a milestone once they stand at position `at` of `copy`.
-fn milestone(copy: &SessionCopy<Cached>, at: u32, chunks: &[Chunk], state: u32) -> Vec<Chunk> {
-    let own @ [_, ..] = state_chunks(chunks, state) else { return Vec::new() };
-    let kept = copy.prefix(at).map(|chunk| u64::from(chunk.bytes)).sum();
-    let (added, has_rewound) =
-        (kept..kept + bytes_of(chunks) - bytes_of(own), at.saturating_add(state) < copy.handle().len);
-    if is_milestone(bytes_of(own), added, has_rewound) { own.into() } else { Vec::new() }
+fn milestone(copy: &SessionCopy<Cached>, at: u32, chunks: &[Chunk], state: u32) -> Option<Milestone> {
+    let own @ [_, ..] = state_chunks(chunks, state) else { return None };
+    let before = || copy.prefix(at).chain(chunks[..chunks.len() - own.len()].iter().map(Chunk::whole));
+    let bytes = |chunk: ChunkRef| u64::from(chunk.bytes);
+    let added = copy.prefix(copy.replaced_state_at(at)).map(bytes).sum()..before().map(bytes).sum();
+    is_milestone(bytes_of(own), added).then(|| (own.into(), Anchor::after(before())))
 }
 
 fn refusal(verdict: Verdict, session: &SessionId, at: u32) -> Error {

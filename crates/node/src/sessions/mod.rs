@@ -35,6 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admission::Fetching;
+pub(crate) use append::Milestone;
 pub(crate) use attachments::Confirmations;
 use attachments::OwedLinks;
 pub(crate) use by_key::{LocalCopy, Part};
@@ -55,7 +56,9 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
-use tensorkeel_protocol::state::{Command, KnownChunks, Reply, Session, SessionOp, ShardState, Verdict};
+use tensorkeel_protocol::state::{
+    Anchor, Command, KnownChunks, Reply, Session, SessionOp, ShardState, Verdict,
+};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -84,7 +87,7 @@ pub(crate) struct Sessions {
     parts: cuts::Parts,
     farewells: Rc<Farewells>,
     records: Records,
-    pub(crate) standings: Rc<Peek<(), Standing>>,
+    pub(crate) standings: Rc<Peek<Option<Anchor>, Standing>>,
     /// For sessions that are at home here, the last move that held an append off, and since when.
     freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
@@ -116,8 +119,10 @@ impl Sessions {
         });
         let (doubts, hints, owed_links, parts, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());
-        let standing = |state: &ShardState, id: &SessionId, ()| {
-            (state.session(id).map(|session| session.incarnation), state.stamp())
+        let standing = |state: &ShardState, id: &SessionId, anchor: Option<Anchor>| {
+            let session =
+                state.session(id).filter(|it| anchor.is_none_or(|anchor| anchor.holds_in(&it.chunks)));
+            (session.map(|session| session.incarnation), state.stamp())
         };
         let standings = Rc::new(Peek::start(directory.clone(), Channel::Chains, standing));
         let farewells = Farewells::new(links, directory.clone());

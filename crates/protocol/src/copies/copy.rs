@@ -28,6 +28,8 @@ pub struct SessionCopy<B> {
     attached_to: Option<Arc<AttachedTo>>,
     len: u32,
     inherited: u32,
+    /// See [`Self::replaced_state_at`].
+    state_was_at: u32,
     chunks: Vec<Held<B>>,
     /// Where the others may be, best first.
     sources: Vec<Holder>,
@@ -80,6 +82,7 @@ impl<B> SessionCopy<B> {
             attached_to: None,
             len: 0,
             inherited: 0,
+            state_was_at: 0,
             chunks: Vec::new(),
             sources: Vec::new(),
             others_needed: false,
@@ -178,6 +181,18 @@ impl<B> SessionCopy<B> {
     /// How many of its first blocks it was forked with.
     pub fn inherited(&self) -> u32 {
         self.inherited
+    }
+
+    /// Where the state stood that an append from `at` on replaces, or else the last that was cut off through this copy.
+    ///
+    /// It is zero after a rewind, which may have dropped the blocks that any earlier state follows.
+    pub fn replaced_state_at(&self, at: u32) -> u32 {
+        let state = self.chunks.iter().rev().take_while(|held| held.chunk.is_state);
+        match self.len.saturating_sub(at) {
+            0 => self.state_was_at,
+            cut if cut <= state.map(|held| held.chunk.blocks).sum() => at,
+            _ => 0,
+        }
     }
 
     /// Its chunks.
@@ -353,6 +368,7 @@ impl<B> SessionCopy<B> {
         if self.epoch != epoch || self.len < at {
             return;
         }
+        self.state_was_at = self.replaced_state_at(at);
         // Such a notice may also have cut it exactly to `at`, which would hide that this append truncates.
         if at < self.len || self.role != Role::Home {
             self.note_cut(epoch, end);

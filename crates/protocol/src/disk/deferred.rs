@@ -26,12 +26,10 @@ pub struct Deferred<B> {
     numbers: BTreeMap<SessionId, Vec<u64>>,
 }
 
-/// Whether a state of `state_bytes` is to outlast its replacement. Its turn has added the bytes `added` to its session.
-///
-/// One that `has_rewound` may have dropped the blocks that the last milestone follows.
-pub fn is_milestone(state_bytes: u64, added: Range<u64>, has_rewound: bool) -> bool {
+/// Whether a state of `state_bytes` is to outlast its replacement. Its session has gained the bytes `added` since the last.
+pub fn is_milestone(state_bytes: u64, added: Range<u64>) -> bool {
     let stretch = |bytes: u64| bytes.checked_div(state_bytes * MILESTONE_FACTOR);
-    stretch(added.end) > stretch(if has_rewound { 0 } else { added.start })
+    stretch(added.end) > stretch(added.start)
 }
 
 impl<B> Deferred<B> {

@@ -6,11 +6,13 @@
 //! A put that cannot reach the session's shard leaves the chain unbound, or bound as it was. An unbound chain is bound to the
 //! first session of that name that is seen. So is one whose session was lost with its shard, since the next turn may want it.
 //! But it goes if that name has been [freed lately](super::frees), since nothing tells whether the put came before that.
+//!
+//! A chain with an [`Anchor`] also ends once its session no longer has the blocks that it follows.
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{KeyId, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, KeyId, SessionId, Stamp};
 
-use super::{SessionOp, Verdict};
+use super::{SessionOp, Verdict, prefix};
 
 /// The session whose end removes a chain.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +25,17 @@ pub struct AttachedTo {
     pub bound_at: Option<Stamp>,
     /// When a put for that name last relied on the chain, in the chain's own shard.
     pub renewed: Stamp,
+    /// The blocks that it follows, if it is a hybrid's state.
+    pub anchor: Option<Anchor>,
+}
+
+/// Stands for the first blocks of a session, by the last of their chunks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Anchor {
+    /// How many they are.
+    pub blocks: u32,
+    /// That chunk's [`ChunkRef::original`].
+    pub chunk: u32,
 }
 
 /// What a put knows of the session for which it is made.
@@ -32,6 +45,8 @@ pub struct PutFor {
     pub session: SessionId,
     /// A position in its shard's log at which it stood.
     pub stood_at: Option<Stamp>,
+    /// See [`AttachedTo::anchor`].
+    pub anchor: Option<Anchor>,
 }
 
 /// Which of the chains that are attached to one name must go.
@@ -43,19 +58,42 @@ pub struct Ending {
     pub unbound_until: Option<Stamp>,
 }
 
+impl Anchor {
+    /// That of all of `chunks`.
+    pub fn after(chunks: impl Iterator<Item = ChunkRef>) -> Self {
+        let next = |before: Self, it: ChunkRef| Self {
+            blocks: before.blocks + it.blocks,
+            chunk: it.original().get(),
+        };
+        chunks.fold(Self { blocks: 0, chunk: 0 }, next)
+    }
+
+    /// Whether a session with `chunks` still has those blocks.
+    pub fn holds_in(self, chunks: &[ChunkRef]) -> bool {
+        Self::after(prefix(chunks.iter().copied(), self.blocks)) == self
+    }
+}
+
 impl AttachedTo {
     /// Stands for any position in [`SessionOp::Stands`].
     pub const EVER: Stamp = Stamp { generation: u32::MAX, index: u64::MAX };
 
-    pub(super) fn new(now: Stamp, PutFor { session, stood_at }: &PutFor) -> Self {
-        Self { session: session.hash_key(), name: Some(session.clone()), bound_at: *stood_at, renewed: now }
+    pub(super) fn new(now: Stamp, PutFor { session, stood_at, anchor }: &PutFor) -> Self {
+        Self {
+            session: session.hash_key(),
+            name: Some(session.clone()),
+            bound_at: *stood_at,
+            renewed: now,
+            anchor: *anchor,
+        }
     }
 
     /// What is left of it once another put relies on the chain.
     pub(super) fn shared(&self, now: Stamp, with: Option<&PutFor>) -> Option<Self> {
         let renewed = Self::new(now, with?);
         let bound_at = renewed.bound_at.max(self.bound_at);
-        (renewed.session == self.session).then_some(Self { bound_at, ..renewed })
+        let anchor = self.anchor.and(renewed.anchor);
+        (renewed.session == self.session).then_some(Self { bound_at, anchor, ..renewed })
     }
 
     /// Where it is bound, unless the session's shard, which has come to `now`, has been lost since.
@@ -75,7 +113,7 @@ impl AttachedTo {
 
     /// What to ask the session's shard.
     pub fn question(&self) -> SessionOp {
-        SessionOp::Keeps(self.bound_at)
+        SessionOp::Keeps(self.bound_at, self.anchor)
     }
 
     /// What to tell the chain's shard after that answer. An unbound chain waits for its session, unless that `must_exist`.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
-use super::{Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
+use super::{Anchor, Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl Command {
     pub fn is_read(&self) -> bool {
         matches!(
             self,
-            Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps(_))
+            Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps(..))
                 | Self::Used(_)
         )
     }
@@ -129,8 +129,8 @@ pub enum SessionOp {
     /// Changes nothing, and lists nothing. It is applied if the session that stood at this position still does.
     Stands(Stamp),
     /// The same for a chain that is bound to this position, if to any. It is a conflict if the chain is unbound and the
-    /// name has been freed lately.
-    Keeps(Option<Stamp>),
+    /// name has been freed lately. It is superseded if the session has lost the chain's anchor.
+    Keeps(Option<Stamp>, Option<Anchor>),
     /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
@@ -189,7 +189,7 @@ impl SessionOp {
             | Self::AbortMove(_)
             | Self::FreeAttached(..)
             | Self::Stands(_)
-            | Self::Keeps(_) => false,
+            | Self::Keeps(..) => false,
             _ => true,
         }
     }

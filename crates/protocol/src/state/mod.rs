@@ -22,7 +22,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
-pub use attachment::{AttachedTo, Ending, PutFor, ended_until};
+pub use attachment::{Anchor, AttachedTo, Ending, PutFor, ended_until};
 pub use command::{
     Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, SessionOp, Verdict,
 };
@@ -187,7 +187,7 @@ impl ShardState {
             {
                 Verdict::Conflict
             }
-            Command::Session(id, SessionOp::Keeps(bound_at))
+            Command::Session(id, SessionOp::Keeps(bound_at, _))
                 if attachment::binding(*bound_at, self.stamp).is_none() && self.frees.contains(id) =>
             {
                 Verdict::Conflict

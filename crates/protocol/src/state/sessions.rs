@@ -162,7 +162,9 @@ impl Edit<'_> {
                 }
             }
             SessionOp::Stands(at) if session.incarnation <= *at => {}
-            SessionOp::Keeps(at) if at.is_none_or(|at| session.incarnation <= at) => {}
+            SessionOp::Keeps(at, anchor)
+                if at.is_none_or(|at| session.incarnation <= at)
+                    && anchor.is_none_or(|it| it.holds_in(&session.chunks)) => {}
             SessionOp::Replace(replacement) => return self.replace(replacement),
             SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
@@ -185,7 +187,7 @@ impl Edit<'_> {
             SessionOp::Free(_)
             | SessionOp::Expire(_)
             | SessionOp::Stands(_)
-            | SessionOp::Keeps(_)
+            | SessionOp::Keeps(..)
             | SessionOp::Retain(..)
             | SessionOp::Settle(_)
             | SessionOp::Freeze(_)

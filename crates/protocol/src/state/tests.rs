@@ -67,14 +67,14 @@ fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_tha
 fn a_free_is_remembered_through_a_handover_and_ends_only_unbound_chains() {
     let (mut shard, first) = Shard::with_session(&[]);
     let lost = Some(Stamp { generation: 0, index: 9 });
-    assert_eq!(shard.ask(B, 0, SessionOp::Keeps(None)).verdict, Verdict::Applied);
+    assert_eq!(shard.ask(B, 0, SessionOp::Keeps(None, None)).verdict, Verdict::Applied);
 
     shard.ask(A, 2, SessionOp::Free(Some(first)));
     shard.state = shard.state.into_pieces().0;
     let second = shard.ask(A, 3, SessionOp::Open).as_of;
 
     let verdicts =
-        [None, lost, Some(first), Some(second)].map(|at| shard.ask(B, 0, SessionOp::Keeps(at)).verdict);
+        [None, lost, Some(first), Some(second)].map(|at| shard.ask(B, 0, SessionOp::Keeps(at, None)).verdict);
     assert_eq!(verdicts, [Verdict::Conflict, Verdict::Conflict, Verdict::Superseded, Verdict::Applied]);
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use tensorkeel_client::Error;
 use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
 
 /// The one block of state that follows so many others has this much more as its number.
@@ -99,7 +100,8 @@ fn a_crash_leaves_an_earlier_state_also_after_a_rewind_and_a_free_takes_that() {
         for (kept, end) in [(3, 18), (18, 20), (20, 40), (35, 36), (36, 37)] {
             turn(&sim, 0, kept, end).await?;
         }
-        assert_eq!(written(&sim)?, [18, 36, 40]);
+        sim.rest(120).await;
+        assert_eq!(written(&sim)?, [18, 36]);
 
         sim.restart(0);
         sim.rest(10).await;
@@ -125,5 +127,43 @@ fn state_is_written_at_once_if_a_fork_or_later_blocks_depend_on_it() {
 
         assert_eq!(written(&sim)?, [3, 4]);
         Ok(())
+    });
+}
+
+#[test]
+fn a_truncate_takes_the_states_behind_it_and_no_others() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for (kept, end) in [(0, 18), (18, 20), (20, 40), (40, 50)] {
+            // As an engine does whose blocks leave before its state.
+            let turn = sim.cache(0).turn("agent").await?;
+            turn.append(kept as u32, blocks(kept..end)).await?;
+            turn.with_state(1).append(end as u32, blocks(STATE + end..STATE + end + 1)).await?;
+            sim.rest(3).await;
+        }
+        assert_eq!(written(&sim)?, [18, 40, 50]);
+        let found = async |host, end| anyhow::Ok(sim.cache(host).resolve(&[key(STATE + end)]).await?.len());
+        assert_eq!(found(1, 40).await?, 1);
+
+        sim.cache(2).open("agent").await?.truncate(19).await?;
+
+        for host in 0..4 {
+            assert_eq!([found(host, 40).await?, found(host, 18).await?], [0, 1]);
+        }
+        sim.rest(120).await;
+        assert_eq!(written(&sim)?, [18]);
+        Ok(())
+    });
+}
+
+#[test]
+fn more_state_than_blocks_is_refused() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let session = sim.cache(0).open("agent").await?.with_state(3);
+        for outcome in [session.append(blocks(0..2)).await, session.turn().append(0, blocks(0..2)).await] {
+            assert!(matches!(outcome, Err(Error::Invalid(_))), "{outcome:?}");
+        }
+        Ok(session.truncate(0).await?)
     });
 }

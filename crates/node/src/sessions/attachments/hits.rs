@@ -1,7 +1,7 @@
 //! Confirms each hit by key on an attached chain, so that a free need not reach the hosts that hold it.
 //!
 //! A hit is confirmed only if the session's shard says that the session stands. One such read vouches for all the chains
-//! that are bound to it. Otherwise the chain's own shard is asked too: it may have been freed, bound anew or detached.
+//! that are bound to it and have no anchor. Otherwise the chain's own shard is asked too: it may have been freed, bound anew or detached.
 //! A hit that is neither confirmed nor removed is served, and marked stale.
 
 use foldhash::HashMap;
@@ -54,7 +54,7 @@ impl Sessions {
         chains.sort_unstable();
         chains.dedup();
         let binding = |chain: &SessionId| {
-            let to = self.attachment_of(chain)?;
+            let to = self.attachment_of(chain).filter(|to| to.anchor.is_none())?;
             to.name.clone().zip(to.bound_at)
         };
 
@@ -103,7 +103,7 @@ impl Sessions {
             Some(free) => {
                 self.unless_silent(chain, deadline, |until| self.tell(chain, free, until)).await.map(|_| true)
             }
-            None => Some(verdict != Verdict::Missing),
+            None => Some(verdict == Verdict::Applied),
         }
     }
 

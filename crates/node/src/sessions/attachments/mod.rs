@@ -20,7 +20,7 @@ pub(super) use owed::OwedLinks;
 use tensorkeel_core::engine::Attachment;
 use tensorkeel_core::{Error, KeyId, Result, SessionId, Stamp};
 use tensorkeel_protocol::state::{
-    AttachedTo, Command, Ending, Link, LinkOp, PutFor, Reply, SessionOp, Verdict, ended_until,
+    Anchor, AttachedTo, Command, Ending, Link, LinkOp, PutFor, Reply, SessionOp, Verdict, ended_until,
 };
 use tokio::time::Instant;
 
@@ -40,7 +40,12 @@ pub(super) struct Attached {
 
 impl Sessions {
     /// Learns which session of that name a put is for. It waits only while the session's shard answers.
-    pub(crate) async fn put_for(&self, to: &Attachment, deadline: Instant) -> Arc<PutFor> {
+    pub(crate) async fn put_for(
+        &self,
+        to: &Attachment,
+        anchor: Option<Anchor>,
+        deadline: Instant,
+    ) -> Arc<PutFor> {
         let Attachment { session, was_opened } = to;
         // A turn that has fallen back has just found that shard down.
         let answer = match was_opened.then(|| halfway_to(deadline).min(Instant::now() + LINK_TIMEOUT)) {
@@ -50,7 +55,11 @@ impl Sessions {
             _ => None,
         };
         let local = || self.holdings.with_copy(session, |copy| copy.handle().incarnation);
-        Arc::new(PutFor { session: session.clone(), stood_at: answer.map(|(_, as_of)| as_of).or_else(local) })
+        Arc::new(PutFor {
+            session: session.clone(),
+            stood_at: answer.map(|(_, as_of)| as_of).or_else(local),
+            anchor,
+        })
     }
 
     /// Lets the session's free find `chain`, if that is attached to it. It waits only while the session's shard answers.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::stream::{self, StreamExt};
 use tensorkeel_core::{SessionId, Stamp};
-use tensorkeel_protocol::state::ended_until;
+use tensorkeel_protocol::state::{Anchor, ended_until};
 use tokio::time::Instant;
 
 use super::{AT_ONCE, Attached, LINK_TIMEOUT, Sessions};
@@ -26,6 +26,9 @@ const UNBOUND_WAIT: Duration = MAX_PAUSE.saturating_mul(2);
 /// Since when each unbound chain, as of its last renewal, has had a link and no session.
 type Waiting = HashMap<(SessionId, Stamp), Instant>;
 
+/// A session that has lost the anchor counts as one that has ended.
+type Question = (SessionId, Option<Anchor>);
+
 impl Sessions {
     pub(in crate::sessions) async fn sweep_attachments(self: Rc<Self>) {
         let (mut pause, mut waiting) = (MIN_PAUSE, Waiting::default());
@@ -39,7 +42,7 @@ impl Sessions {
                         && let Some(session) = &to.name
                     {
                         let attached = Attached { chain: chain.clone(), to: to.clone(), must_exist: false };
-                        by_session.entry(session.clone()).or_default().push(attached);
+                        by_session.entry((session.clone(), to.anchor)).or_default().push(attached);
                     }
                 })
                 .await;
@@ -52,10 +55,9 @@ impl Sessions {
     }
 
     /// Returns the chains that are still waiting.
-    async fn compare(&self, all: Vec<(SessionId, Vec<Attached>)>, before: Waiting) -> Waiting {
-        let standings =
-            self.standings.ask(all.iter().map(|(session, _)| (session.clone(), ())).collect()).await;
-        let chains = all.iter().zip(standings).flat_map(|((session, chains), standing)| {
+    async fn compare(&self, all: Vec<(Question, Vec<Attached>)>, before: Waiting) -> Waiting {
+        let standings = self.standings.ask(all.iter().map(|(question, _)| question.clone()).collect()).await;
+        let chains = all.iter().zip(standings).flat_map(|(((session, _), chains), standing)| {
             chains.iter().map(move |attached| (session, attached, standing))
         });
         let (mut due, mut waiting) = (Vec::new(), Waiting::default());

@@ -17,7 +17,9 @@ use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 
 use super::frees::Frees;
 use super::receipts::{Account, Receipts};
-use super::{AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, ShardTime, Verdict};
+use super::{
+    Anchor, AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, ShardTime, Verdict,
+};
 use crate::directory::Checkpoint;
 
 /// A part is closed once it has so many sessions, chunks and links. It then stays in the processor's cache.
@@ -283,13 +285,15 @@ fn load_session(
 }
 
 fn store_attachment(writer: &mut PartWriter, to: &AttachedTo) -> stored::AttachedTo {
-    let AttachedTo { session, name, bound_at, renewed } = to;
+    let AttachedTo { session, name, bound_at, renewed, anchor } = to;
     stored::AttachedTo {
         session: session.0,
         renewed: (*renewed).into(),
         name: name.as_ref().map(|id| id.name.to_string()).unwrap_or_default(),
         namespace: name.as_ref().map_or(0, |id| writer.namespace(id.namespace.0.as_str())),
         bound_at: bound_at.map(Into::into),
+        anchor_blocks: anchor.map(|it| it.blocks),
+        anchor_chunk: anchor.map_or(0, |it| it.chunk),
     }
 }
 
@@ -303,6 +307,7 @@ fn load_attachment(to: stored::AttachedTo, namespaces: &[Namespace]) -> Result<A
         name: (!to.name.is_empty()).then(|| name(&to.name)).transpose()?,
         bound_at: to.bound_at.map(Into::into),
         renewed: to.renewed.into(),
+        anchor: to.anchor_blocks.map(|blocks| Anchor { blocks, chunk: to.anchor_chunk }),
     }))
 }
 

@@ -41,8 +41,13 @@ fn sample() -> Checkpoint {
         let (namespace, key) = (&namespaces[number as usize % 2], KeyId(number.into()));
         let name = Name::new(&format!("agent-{number}")).unwrap();
         state.sessions.extend(SessionId { name, namespace: namespace.clone() }, session);
-        let attached_to =
-            Some(Arc::new(AttachedTo { session: KeyId(21), name: None, bound_at: None, renewed: stamp(22) }));
+        let attached_to = Some(Arc::new(AttachedTo {
+            session: KeyId(21),
+            name: None,
+            bound_at: None,
+            renewed: stamp(22),
+            anchor: None,
+        }));
         state.sessions.extend(SessionId::chain(namespace, key), Session { attached_to, ..plain });
         state.links.insert(namespace, key, Link { chain: KeyId(23), epoch: stamp(24) });
     }
@@ -97,7 +102,13 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
         let mut session = Session::new(stamp(number.into()), node(1), (0..chunks).map(chunk).collect());
         let name =
             Some(SessionId { name: Name::new("agent").unwrap(), namespace: Namespace::new("of").unwrap() });
-        let to = AttachedTo { session: KeyId(1), name, bound_at: Some(stamp(2)), renewed: stamp(3) };
+        let to = AttachedTo {
+            session: KeyId(1),
+            name,
+            bound_at: Some(stamp(2)),
+            renewed: stamp(3),
+            anchor: Some(Anchor { blocks: 4, chunk: 5 }),
+        };
         session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
         large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
         large.state.frees.insert(ShardTime(5), &SessionId::chain(&namespace, KeyId(number.into())));

@@ -1,0 +1,21 @@
+# Two unnamed engines could make one block
+
+**How it showed.** Two engines shared a host and a namespace, and gave no `engine=`. If some ranks of one and the other ranks of the other put the same keys, the node stored a block that neither had written.
+Appends could be joined in the same way, since which opens belong together is a guess too.
+
+**Cause.** The node first heard of a rank when it wrote. One call from each rank looks the same from one engine as from two.
+
+| option | why not |
+|---|---|
+| Require a name | It is the only proof, but `client.cache(namespace, rank=, ranks=)` must work as it is |
+| Name an engine after its parent process, group or session | One shell starts two engines, and one engine's ranks may be in separate containers, or be each other's children |
+| Refuse whenever a rank has two connections | A tool that only reads as rank 0 would stop the engine's writes |
+| **Enlist each rank when it makes its cache, and remember who has written together** | |
+
+Only the last was built. `protocol::ranks::Roster` has the rule: ranks may write if nobody else could stand in the place of one of them.
+
+**What it rests on.** Every rank has enlisted before its engine writes. If the node sees just one newcomer for each rank, nothing can tell that they are not one engine.
+For that, two unnamed engines that have never been allowed to write would have to lose exactly complementary ranks.
+Refusing for ever those that were once in doubt would close that too, but the engine that remains after the other has gone could then never write.
+
+**Test.** The story `unnamed_engines_write_nothing_together_when_each_rank_comes_once`.
