@@ -189,7 +189,7 @@ def test_state_is_read_and_replaced_like_any_block(cache: tk.Cache, remote: tk.C
 
     turn = remote.turn("agent")
     assert holds(turn.resolve(first[0]), first)
-    versions[3:] = turn.append(*second, at=3, state=9)
+    versions[3:] = turn.append(*second, at=3, state=2)
 
     assert [block.version for block in cache.open("agent").resolve()] == versions
     cache.free("agent")
