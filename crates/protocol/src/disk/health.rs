@@ -15,6 +15,8 @@ use crate::Time;
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is silent once it has left more pings than this unanswered. The last of them may still be on its way.
 const SILENT_PINGS: u32 = 2;
+/// And absent after this many. One that was only late has lost nothing, so its return needs no pass over its groups.
+const ABSENT_PINGS: u32 = 4 * SILENT_PINGS;
 /// A node is no longer pinged once nobody has asked about it for this many.
 const UNASKED_PINGS: u32 = 10;
 /// A node that went without a word gets one part in this many of the grace. Few come back that soon, a further
@@ -173,6 +175,12 @@ impl Health {
     /// What `node` has last said, if it is pinged and is not silent.
     pub fn report(&self, node: NodeId) -> Option<&Report> {
         self.seen(node).filter(|seen| !seen.is_silent()).map(|seen| &seen.report)
+    }
+
+    /// What `node` has last said of its open drives, unless it has been silent for long.
+    pub fn report_if_present(&self, node: NodeId) -> Option<&Report> {
+        let seen = self.seen(node).filter(|seen| seen.unanswered <= ABSENT_PINGS)?;
+        Some(&seen.report).filter(|it| it.condition != Condition::Opening)
     }
 
     /// Whether `node` is known to take no fragment now.

@@ -42,13 +42,13 @@ pub use marks::{
     Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Tally,
     Witness,
 };
-pub use passes::{Outline, Passes};
+pub use passes::{Due, Outline, Passes, Unsettled};
 pub use planner::{
     Planner, is_leaving, layout_of, places_for_write, provisional_group, ring_from, stripe_of,
 };
 pub use queue::{Queued, Reference, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
-pub use reconcile::{Place, Step, Target};
+pub use reconcile::{Maker, Place, Step, Target};
 pub use search::{Goal, Holdings, Locations, Search};
 pub use stripe::{Fragment, FragmentId, Layout};
 

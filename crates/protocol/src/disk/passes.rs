@@ -1,34 +1,73 @@
-//! When a node compares its fragments of a stripe with those of the group.
+//! When a node compares its fragments with those of their groups, and which.
 //!
-//! Nobody reports a loss. A pass is due whenever the group looks different from when the last one began.
+//! Nobody reports a loss. All of a stripe is due when its group's record or nodes differ from those of the last pass.
+//! Otherwise the work follows what has changed. A chunk that was written, claimed or read here is *checked* with the next
+//! holder alone: if any holder lacks its fragment, one that has its own comes just before one that does not.
+//! What a pass could not settle is tried again by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, Stripe};
+use tensorkeel_core::{ChunkId, NodeId, Stripe};
 
-use super::{PING_INTERVAL, Tally};
+use super::{PING_INTERVAL, RecordKey, Tally};
 use crate::Time;
 
-/// A pass that has left something to do is repeated after this, and then ever later.
+/// What a pass has left is tried again after this, and then ever later.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
-/// Tallies also differ while writes are under way, so that alone calls for a pass no more often.
-const DRIFT_PAUSE: Duration = PING_INTERVAL.saturating_mul(10);
-/// A pass goes through all of the node's fragments, so each adds this much to that pause.
-const DRIFT_PAUSE_A_FRAGMENT: Duration = Duration::from_micros(500);
-/// There is a pass this often in any case.
+/// A chunk is checked after one to two of these, when the writes to its other holders have ended.
+const CHECK_PAUSE: Duration = PING_INTERVAL.saturating_mul(5);
+/// Tallies also differ while holders write, erase or evict. So that calls for a pass once they have stood for this long,
+const CALM: Duration = CHECK_PAUSE.saturating_mul(2);
+/// or else after this long. No pause before another try is longer.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// Each fragment of the node adds this much to both, and each chunk that is left to the pause before another try.
+const PAUSE_A_FRAGMENT: Duration = Duration::from_micros(500);
+/// Except that another try comes this many times sooner, since a chunk is known to lack something.
+const RETRY_DIVISOR: u32 = 10;
 
-/// The last pass over each stripe.
+/// What a node has compared so far.
 #[derive(Debug, Clone, Default)]
-pub struct Passes(BTreeMap<Stripe, Last>);
+pub struct Passes {
+    stripes: BTreeMap<Stripe, Last>,
+    /// The chunks of the next check, and when they were taken.
+    unchecked: (Time, BTreeMap<ChunkId, RecordKey>),
+    left: Vec<Unsettled>,
+    retry_pause: Duration,
+    retry_at: Time,
+}
+
+/// What a pass is to look at.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Due {
+    /// All chunks of these.
+    pub stripes: BTreeSet<Stripe>,
+    /// The chunks to check, each with a record that has listed it.
+    pub checks: BTreeMap<ChunkId, RecordKey>,
+    /// What earlier passes have left, of other stripes.
+    pub retries: Vec<Unsettled>,
+}
+
+/// A chunk that may not match its group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Unsettled {
+    /// Which.
+    pub chunk: ChunkId,
+    /// That of the group.
+    pub stripe: Stripe,
+    /// One that has listed it.
+    pub record: RecordKey,
+    /// A check has shown it, so the group's other nodes may not look at it.
+    pub is_from_check: bool,
+}
 
 /// All that a node knows of a group without asking about chunks.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outline {
     /// That of its record.
     pub epoch: u64,
-    /// Those of its nodes that answer, each with its [`super::Report::losses`] and whether it is being drained.
+    /// Those of its nodes that are present, each with its [`super::Report::losses`] and whether it is being drained.
     pub nodes: Vec<(NodeId, u32, bool)>,
     /// What each of them has.
     pub tallies: Vec<Tally>,
@@ -40,46 +79,84 @@ pub struct Outline {
 struct Last {
     outline: Outline,
     ended: Time,
-    /// Until the next, if it has left something to do.
-    pause: Option<Duration>,
+    /// The latest, and since when they have stood.
+    tallies: (Vec<Tally>, Time),
 }
 
 impl Passes {
-    /// The stripes that are due, among all of which this node has fragments.
-    pub fn due(&mut self, now: Time, outlines: &BTreeMap<Stripe, Outline>) -> BTreeSet<Stripe> {
-        self.0.retain(|stripe, _| outlines.contains_key(stripe));
+    /// `outlines` has every stripe of which this node has fragments. `touched` takes the chunks that have been used here.
+    pub fn due(
+        &mut self,
+        now: Time,
+        outlines: &BTreeMap<Stripe, Outline>,
+        touched: impl FnOnce() -> BTreeMap<ChunkId, RecordKey>,
+    ) -> Due {
+        self.stripes
+            .retain(|stripe, last| outlines.get(stripe).is_some_and(|it| last.outline.has_nodes_of(it)));
         let counts = outlines.values().filter_map(|it| it.tallies.iter().map(|it| it.fragments).max());
-        let drift_pause = DRIFT_PAUSE + DRIFT_PAUSE_A_FRAGMENT * counts.fold(0, u32::saturating_add);
-        let is_due = |stripe, outline: &Outline| {
-            let Some(last) = self.0.get(stripe).filter(|it| it.outline.has_nodes_of(outline)) else {
-                return true;
-            };
-            let is_even = outline.is_holder && outline.tallies.windows(2).all(|it| it[0] == it[1]);
-            let has_drifted = !is_even && outline.tallies != last.outline.tallies;
-            let for_drift = has_drifted.then_some(drift_pause);
-            [last.pause, for_drift, Some(LONGEST_PAUSE)]
-                .into_iter()
-                .flatten()
-                .any(|it| now.since(last.ended) >= it)
-        };
-        outlines
-            .iter()
-            .filter(|(stripe, outline)| is_due(*stripe, outline))
-            .map(|(stripe, _)| *stripe)
-            .collect()
+        let for_size = PAUSE_A_FRAGMENT * counts.fold(0, u32::saturating_add);
+        let mut due = Due::default();
+        for (stripe, outline) in outlines {
+            if self.stripes.get_mut(stripe).is_none_or(|last| last.has_drifted(now, outline, for_size)) {
+                self.forget(*stripe);
+                due.stripes.insert(*stripe);
+            }
+        }
+        if now.since(self.unchecked.0) >= CHECK_PAUSE {
+            due.checks = replace(&mut self.unchecked, (now, touched())).1;
+        }
+        if !due.stripes.is_empty() {
+            self.left.retain(|it| it.is_from_check || !due.stripes.contains(&it.stripe));
+        }
+        if now >= self.retry_at {
+            due.retries = take(&mut self.left);
+        }
+        due
     }
 
-    /// A pass over `stripe` has ended that began with `outline`.
-    pub fn ended(&mut self, now: Time, stripe: Stripe, outline: Outline, is_finished: bool) {
-        let before =
-            self.0.get(&stripe).filter(|it| it.outline.has_nodes_of(&outline)).and_then(|it| it.pause);
-        let pause = (!is_finished).then(|| before.map_or(FIRST_PAUSE, |it| LONGEST_PAUSE.min(it * 3 / 2)));
-        self.0.insert(stripe, Last { outline, ended: now, pause });
+    /// A pass has seen all of `due`, and `left` some. It began with `outlines`.
+    pub fn ended(&mut self, now: Time, due: &Due, outlines: BTreeMap<Stripe, Outline>, left: Vec<Unsettled>) {
+        for (stripe, outline) in outlines.into_iter().filter(|(it, _)| due.stripes.contains(it)) {
+            self.stripes
+                .insert(stripe, Last { tallies: (outline.tallies.clone(), now), outline, ended: now });
+        }
+        self.leave(now, due, left);
+    }
+
+    /// A pass over `due` has `left` these chunks. Unless it has [ended](Self::ended), its stripes are still due.
+    pub fn leave(&mut self, now: Time, due: &Due, left: Vec<Unsettled>) {
+        if left.is_empty() {
+            return;
+        }
+        let is_first = self.left.is_empty() && due.retries.is_empty();
+        let longest = match left.iter().any(|it| it.is_from_check && due.checks.contains_key(&it.chunk)) {
+            true => CALM,
+            false => LONGEST_PAUSE,
+        };
+        self.retry_pause = match is_first || left.iter().any(|it| due.stripes.contains(&it.stripe)) {
+            true => FIRST_PAUSE,
+            false => longest.min(self.retry_pause * 3 / 2),
+        };
+        let earlier = (!self.left.is_empty()).then_some(self.retry_at);
+        self.left.splice(..0, left);
+        let at = now + self.retry_pause + PAUSE_A_FRAGMENT / RETRY_DIVISOR * self.left.len() as u32;
+        self.retry_at = earlier.map_or(at, |it| it.min(at));
     }
 
     /// Makes `stripe` due.
     pub fn forget(&mut self, stripe: Stripe) {
-        self.0.remove(&stripe);
+        self.stripes.remove(&stripe);
+    }
+}
+
+impl Last {
+    fn has_drifted(&mut self, now: Time, outline: &Outline, for_size: Duration) -> bool {
+        if self.tallies.0 != outline.tallies {
+            self.tallies = (outline.tallies.clone(), now);
+        }
+        let is_even = outline.is_holder && outline.tallies.windows(2).all(|it| it[0] == it[1]);
+        let has_settled_anew = now.since(self.tallies.1) >= CALM && outline.tallies != self.outline.tallies;
+        !is_even && now.since(self.ended) >= for_size + if has_settled_anew { CALM } else { LONGEST_PAUSE }
     }
 }
 

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tensorkeel_core::{ChunkRef, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, SessionId, Stamp, Stripe};
 
 use crate::Time;
 
@@ -153,6 +153,13 @@ impl<B> WriteQueue<B> {
             _ => self.debt_bytes.saturating_sub(bytes / CREDIT_DIVISOR),
         };
         is_admitted
+    }
+
+    /// Whether `bytes` more may be meant for `stripe`, and not for this node's own group.
+    ///
+    /// A batch costs a write on each holder, however small it is. Small appends to many groups would be a batch each.
+    pub fn has_batch_for(&self, bytes: u64, stripe: Stripe) -> bool {
+        bytes >= MIN_BATCH_BYTES || self.waiting.back().is_none_or(|(_, it)| it.chunk.stripe == Some(stripe))
     }
 
     /// Whether the drives have not kept up for so long that waiting for them is of no use.

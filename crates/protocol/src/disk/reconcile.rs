@@ -28,6 +28,15 @@ pub struct Target {
     pub unable: Vec<NodeId>,
 }
 
+/// Which of the nodes that have fragments of a chunk makes the lost ones. It must be one that looks at the chunk.
+#[derive(Debug, Clone, Copy)]
+pub enum Maker {
+    /// All look, and share the work by the chunks' ids.
+    ByLot(ChunkId),
+    /// The last before the first missing fragment, since that is sure to have [checked](super::Passes) in vain.
+    BeforeTheGap,
+}
+
 /// The next thing to do about a chunk.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Step {
@@ -49,8 +58,8 @@ pub enum Step {
 }
 
 impl Target {
-    /// `own` is what this node has of `chunk`. `found` leaves out what cannot be read, also here.
-    pub fn step(&self, chunk: ChunkId, own: &[Fragment], found: &Locations) -> Step {
+    /// `own` is what this node has of a chunk. `found` leaves out what cannot be read, also here.
+    pub fn step(&self, maker: Maker, own: &[Fragment], found: &Locations) -> Step {
         let places = Vec::from_iter(self.nodes.iter().copied().zip(self.layout.fragments()));
         let is_found = |place: &Place| found.0.contains(place);
         let missing = Vec::from_iter(places.iter().copied().filter(|it| !is_found(it)));
@@ -78,7 +87,9 @@ impl Target {
             }
         }
         match found.surplus() {
-            Some(surplus) if self.maker(chunk, found) == Some(self.me) => self.make(&missing, found, surplus),
+            Some(surplus) if self.maker(maker, &missing, found) == Some(self.me) => {
+                self.make(&missing, found, surplus)
+            }
             None if !is_leaving => Step::Rest,
             _ => Step::Wait,
         }
@@ -106,12 +117,27 @@ impl Target {
         }
     }
 
-    /// The one node that makes fragments of `chunk`. Nodes share that work, but a drain does its own.
-    fn maker(&self, chunk: ChunkId, found: &Locations) -> Option<NodeId> {
-        let first = usize::from(chunk.0.0[chunk.0.0.len() - 1]) % self.nodes.len();
-        let nodes = self.nodes[first..].iter().chain(&self.nodes[..first]).copied();
+    /// Whether nothing is amiss but the fragments of holders that are unable.
+    pub fn lacks_only_unable(&self, own: &[Fragment], found: &Locations) -> bool {
+        let places = || self.nodes.iter().copied().zip(self.layout.fragments());
+        own.iter().all(|own| places().any(|it| it == (self.me, *own)))
+            && places().all(|it| found.0.contains(&it) || self.unable.contains(&it.0))
+    }
+
+    /// The one node that makes fragments. A drain does its own.
+    fn maker(&self, maker: Maker, missing: &[Place], found: &Locations) -> Option<NodeId> {
+        let end = match maker {
+            Maker::ByLot(chunk) => usize::from(chunk.0.0[chunk.0.0.len() - 1]) % self.nodes.len(),
+            Maker::BeforeTheGap => {
+                let gap = missing.iter().find(|(node, _)| !self.unable.contains(node))?;
+                self.nodes.iter().position(|it| *it == gap.0)?
+            }
+        };
+        let holders = &self.nodes[..self.layout.fragments().len()];
+        let is_aside = |node| matches!(maker, Maker::BeforeTheGap) && !holders.contains(&node);
+        let nodes = self.nodes[end..].iter().chain(&self.nodes[..end]).rev().copied();
         nodes
             .filter(|node| found.0.iter().any(|(it, _)| it == node))
-            .min_by_key(|it| !self.leaving.contains(it))
+            .min_by_key(|it| (!self.leaving.contains(it), is_aside(*it)))
     }
 }

@@ -55,7 +55,7 @@ pub struct Holdings {
 
 /// Who holds which fragments of one chunk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Locations(pub SmallVec<[(NodeId, Fragment); 4]>);
+pub struct Locations(pub SmallVec<[(NodeId, Fragment); 8]>);
 
 #[derive(Debug, Clone)]
 struct Asked {

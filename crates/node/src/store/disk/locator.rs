@@ -95,7 +95,7 @@ impl Locator {
             Message::Locate { search, chunks, group: (stripe, known), count, touch } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
                 match touch {
-                    Some(Touch::Read) => holder.change(|it| it.renew(clock.now(), chunks)),
+                    Some(Touch::Read) => holder.change(|it| it.read(clock.now(), chunks)),
                     Some(Touch::Claim(claim)) => holder.change(|it| it.claim(clock.now(), chunks, claim)),
                     None => {}
                 }

@@ -186,6 +186,7 @@ impl Disks {
         follows_disk: Option<bool>,
         last: Option<Stripe>,
     ) -> Option<Stripe> {
+        let last = last.filter(|it| self.writer.has_batch_for(bytes, *it));
         (self.has_drives && bytes > 0 && self.writer.admit(bytes, follows_disk))
             .then(|| self.groups.choose(last, &|it| self.placer.is_usable(it)))
     }

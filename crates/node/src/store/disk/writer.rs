@@ -138,6 +138,11 @@ impl Writer {
         is_admitted
     }
 
+    /// See [`WriteQueue::has_batch_for`].
+    pub(super) fn has_batch_for(&self, bytes: u64, stripe: Stripe) -> bool {
+        self.queue.borrow().has_batch_for(bytes, stripe)
+    }
+
     /// `chunks` have stripes, and their references are all of one session.
     pub(super) fn push(&self, chunks: Vec<(ChunkRef, Reference)>) {
         let Some(session) = chunks.first().map(|(_, reference)| Arc::new(reference.session.clone())) else {

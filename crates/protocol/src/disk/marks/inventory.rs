@@ -48,6 +48,7 @@ pub struct Inventory {
     released_aliases: Vec<(FragmentId, Stripe)>,
     evicted: BTreeSet<Slot>,
     revived: BTreeSet<Stripe>,
+    touched: BTreeMap<ChunkId, RecordKey>,
 }
 
 /// What a holder has of one stripe.
@@ -99,6 +100,7 @@ pub struct Witness(Grounds);
 enum Grounds {
     Record(RecordKey),
     Chunks(Vec<Fingerprint>),
+    Chunk(Fingerprint, RecordKey),
 }
 
 /// A census that has ended.
@@ -185,6 +187,9 @@ impl Inventory {
                 continue;
             }
             self.note_if_missed(chunk.into());
+            if claim.idle.is_none() {
+                self.touched.insert(chunk, claim.record);
+            }
             // It takes over what an earlier claim, or an earlier life, has left unchecked.
             let earlier = self.doubts.get(&chunk.into());
             match earlier {
@@ -207,6 +212,16 @@ impl Inventory {
     pub fn renew(&mut self, at: Time, chunks: &[ChunkId]) {
         let at = self.age(at);
         chunks.iter().for_each(|chunk| self.used_at((*chunk).into(), at));
+    }
+
+    /// The same for a read from the drives, now. Other holders may have evicted what had been idle for so long.
+    pub fn read(&mut self, now: Time, chunks: &[ChunkId]) {
+        self.renew(now, chunks);
+        for &chunk in chunks {
+            if self.of_chunk(chunk).next().is_some() {
+                self.touched.entry(chunk).or_default();
+            }
+        }
     }
 
     /// An earlier life has written `stored` for `witness`, and seen it `used`. It counts once a mark or a claim names it.
@@ -379,6 +394,8 @@ impl Inventory {
                 };
                 chunks.iter().filter_map(alive).collect()
             }
+            Grounds::Chunk(chunk, _) if self.doubts.get(chunk).is_some_and(Doubt::is_missed) => Vec::new(),
+            Grounds::Chunk(chunk, key) => vec![(*chunk, *key)],
         };
         let fragments =
             |(chunk, key)| self.of_fingerprint(chunk).map(move |(id, it)| (self.stored(*id, it), key));
@@ -455,6 +472,11 @@ impl Inventory {
     /// The stripes of chunks that seemed about to be erased, and are listed after all. Repairs have passed them over.
     pub fn take_revived(&mut self) -> BTreeSet<Stripe> {
         std::mem::take(&mut self.revived)
+    }
+
+    /// The chunks that have been written, claimed or read, each with a record if one was named. It gives each once.
+    pub fn take_touched(&mut self) -> BTreeMap<ChunkId, RecordKey> {
+        std::mem::take(&mut self.touched)
     }
 
     /// `chunk` has just been named by a mark or a claim.
@@ -628,6 +650,13 @@ impl Inventory {
 
     fn stored(&self, id: FragmentId, &Held { stripe, bytes, position, namespace, .. }: &Held) -> Stored {
         Stored { id, stripe, bytes, namespace: self.namespaces[namespace as usize].0.clone(), position }
+    }
+}
+
+impl Witness {
+    /// One chunk, which `record` has listed.
+    pub fn of(chunk: ChunkId, record: RecordKey) -> Self {
+        Self(Grounds::Chunk(chunk.into(), record))
     }
 }
 

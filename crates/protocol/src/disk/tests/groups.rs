@@ -130,7 +130,7 @@ fn target(me: u64, layout: &str, nodes: &[u64]) -> Target {
 
 fn step(target: &Target, found: &Locations) -> Step {
     let own = Vec::from_iter(found.0.iter().filter(|(it, _)| *it == target.me).map(|(_, it)| *it));
-    if own.is_empty() { Step::Rest } else { target.step(chunk(1, 0).id, &own, found) }
+    if own.is_empty() { Step::Rest } else { target.step(Maker::ByLot(chunk(1, 0).id), &own, found) }
 }
 
 #[test]

@@ -1,0 +1,395 @@
+//! Brings the chunks of which this node has fragments into line with their groups, in the background.
+//! [`Target`] decides, and [`Passes`] says when.
+//!
+//! A pass goes through the marks, pinned and recent records first, and asks each group about many chunks at once. Marks
+//! are refreshed before its first write, so that nothing that was freed is written again.
+
+mod steps;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tensorkeel_core::{ChunkRef, DriveGroup, Namespace, NodeId, Stripe};
+use tensorkeel_protocol::disk::{
+    Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
+    Standing, Step, Stored, Target, Unsettled, Witness, is_leaving, layout_of,
+};
+use tokio::sync::{OnceCell, watch};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::info;
+
+use super::exchange::Exchange;
+use super::groups::Groups;
+use super::holder::Holder;
+use super::locator::{Found, Locator, Scope};
+use super::marks::Marks;
+use super::placer::Placer;
+use super::wire::{MAX_ITEMS, Reason};
+
+const CHUNKS_AT_ONCE: usize = 16;
+const NO_ROOM: &str =
+    "the other hosts' drives have no room: `drain --evict` has them evict their idlest sessions";
+const NO_QUOTA: &str = "the other hosts' drives have no room within a namespace's quota: raise that, or `drain --evict` has them evict its idlest sessions";
+const NO_DRIVES: &str = "no host that stays has drives: `drain --evict` gives up what is on this one's";
+
+/// This node's passes.
+pub(super) struct Reconciler {
+    pub(super) groups: Rc<Groups>,
+    pub(super) holder: Arc<Holder>,
+    pub(super) exchange: Exchange,
+    pub(super) locator: Rc<Locator>,
+    pub(super) placer: Rc<Placer>,
+    pub(super) marks: Rc<Marks>,
+    pub(super) progress: Rc<Progress>,
+}
+
+/// What a drain or a stop asks of the reconciler, and is told by it.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub(super) accepts_evictions: Cell<bool>,
+    /// Why a drain's fragments have stayed, in this pass or the last.
+    pub(super) obstacle: Cell<Option<&'static str>>,
+    /// Each stripe is here until a pass over it has ended that began later.
+    pub(super) demanded: watch::Sender<BTreeSet<Stripe>>,
+}
+
+struct Pass {
+    /// The groups when it began.
+    outlines: BTreeMap<Stripe, Outline>,
+    /// When it next looks whether their nodes have changed. It is `None` once they have, which ends it early.
+    next_look: Cell<Option<Instant>>,
+    fresh_marks: OnceCell<()>,
+    left: RefCell<Vec<Unsettled>>,
+    /// Later chunks are no more recent, so a holder without room is not asked again for the same.
+    refusals: RefCell<Vec<(NodeId, Option<Namespace>, Reason)>>,
+    written: Cell<u64>,
+}
+
+/// A chunk of one stripe, with one of its fragments here for an example.
+struct Kept {
+    stored: Stored,
+    record: RecordKey,
+    own: Vec<Fragment>,
+    /// See [`Unsettled::is_from_check`].
+    is_from_check: bool,
+}
+
+/// A group as it has just answered.
+struct Survey {
+    epoch: u64,
+    target: Target,
+    /// Those that have not answered are not in the pass's outline either, so their return makes the stripe due.
+    is_complete: bool,
+}
+
+impl Reconciler {
+    pub(super) async fn run(self) {
+        let (mut passes, mut changed) = (Passes::default(), self.groups.changed.subscribe());
+        // A loss must not wait for a long pass, and a host that comes and goes must not keep passes from ending.
+        let mut uninterrupted = PING_INTERVAL;
+        loop {
+            let (began, outlines) = (self.groups.clock.now(), self.outlines());
+            let demanded = self.progress.demanded.borrow().clone();
+            self.holder.change(Inventory::take_revived).union(&demanded).for_each(|it| passes.forget(*it));
+            let (fresh_marks, left, refusals, written) = Default::default();
+            let next_look = Cell::new(Some(Instant::now() + uninterrupted));
+            let pass = Pass { outlines, next_look, fresh_marks, left, refusals, written };
+            self.progress.accepts_evictions.update(|accepts| accepts && self.is_leaving());
+            if self.is_leaving() && !pass.outlines.is_empty() {
+                pass.outlines.keys().for_each(|it| passes.forget(*it));
+                pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
+            }
+            let due = passes.due(began, &pass.outlines, || self.holder.change(Inventory::take_touched));
+            self.walk(&due, &pass).await;
+            let now = self.groups.clock.now();
+            if pass.next_look.get().is_none() {
+                passes.leave(now, &due, pass.left.take());
+                uninterrupted *= 2;
+                continue;
+            }
+            uninterrupted = PING_INTERVAL;
+            self.progress.demanded.send_modify(|it| it.retain(|stripe| !demanded.contains(stripe)));
+            self.progress.obstacle.set(self.obstacle(&pass));
+            if let written @ 1.. = pass.written.get() {
+                info!(written, took = ?now.since(began), "has moved fragments, or made lost ones again");
+            }
+            passes.ended(now, &due, pass.outlines, pass.left.take());
+            drop(timeout(PING_INTERVAL, changed.changed()).await);
+        }
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.groups.topology().member(self.groups.me.key).is_some_and(is_leaving)
+    }
+
+    /// Those of the recorded groups of which this node has fragments.
+    fn outlines(&self) -> BTreeMap<Stripe, Outline> {
+        let (topology, health) = (self.groups.topology(), self.groups.health.borrow());
+        let outline = |stripe| {
+            let group = self.groups.recorded(stripe)?;
+            let reports = group.nodes().filter_map(|key| {
+                let member = topology.member(key)?;
+                let report = health.report_if_present(member.id)?;
+                let tally = report.tallies.get(&stripe).copied().unwrap_or_default();
+                Some(((member.id, report.losses, is_leaving(member)), tally))
+            });
+            let ((nodes, tallies), is_holder) =
+                (reports.unzip(), group.holders.contains(&self.groups.me.key));
+            Some((stripe, Outline { epoch: group.epoch, nodes, tallies, is_holder }))
+        };
+        self.holder.look(|it| Vec::from_iter(it.stripes())).into_iter().filter_map(outline).collect()
+    }
+
+    /// Why a drain cannot go on. If there is nowhere to go and the operator has accepted that, it gives up all fragments.
+    fn obstacle(&self, pass: &Pass) -> Option<&'static str> {
+        if !self.is_leaving() || self.holder.look(Inventory::fragment_count) == 0 {
+            return None;
+        }
+        let topology = self.groups.topology();
+        if topology.members().any(|it| !is_leaving(it) && self.groups.standing(it) != Standing::Driveless) {
+            return pass
+                .refusals
+                .borrow()
+                .first()
+                .map(|(_, quota, _)| if quota.is_some() { NO_QUOTA } else { NO_ROOM });
+        }
+        if !self.progress.accepts_evictions.get() {
+            return Some(NO_DRIVES);
+        }
+        self.holder.change(Inventory::clear);
+        None
+    }
+
+    /// Whether the groups still have the nodes with which `pass` began, as far as it has looked.
+    fn goes_on(&self, pass: &Pass) -> bool {
+        if pass.next_look.get().is_some_and(|it| Instant::now() >= it) {
+            let is_same = |(stripe, now)| pass.outlines.get(&stripe).is_none_or(|it| it.has_nodes_of(&now));
+            pass.next_look
+                .set(self.outlines().into_iter().all(is_same).then(|| Instant::now() + PING_INTERVAL));
+        }
+        pass.next_look.get().is_some()
+    }
+
+    async fn walk(&self, due: &Due, pass: &Pass) {
+        let (mut seen, mut batch) = (BTreeSet::new(), Vec::new());
+        for checks in Vec::from_iter(&due.checks).chunks(MAX_ITEMS) {
+            let kept =
+                checks.iter().flat_map(|(chunk, record)| self.kept_for(&Witness::of(**chunk, **record)));
+            let doubtful = self.check(kept.collect(), pass).await;
+            seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk)));
+            self.visit(doubtful, pass).await;
+        }
+        let retries = due.retries.iter().map(|it| (Witness::of(it.chunk, it.record), Some(it)));
+        let all = (!due.stripes.is_empty()).then(|| {
+            let after = |last: Option<&Witness>| self.holder.look(|it| it.witness_after(last));
+            let rest = successors(after(None), move |last| after(Some(last)));
+            self.holder.look(Inventory::witnesses).into_iter().chain(rest)
+        });
+        let all = all.into_iter().flatten().take_while(|_| self.goes_on(pass)).map(|it| (it, None));
+        for (witness, retry) in all.chain(retries) {
+            for kept in self.kept_for(&witness) {
+                let (stripe, is_from_check) = (kept.stored.stripe, retry.is_some_and(|it| it.is_from_check));
+                let is_due = retry.map_or(due.stripes.contains(&stripe), |it| it.stripe == stripe);
+                // Alone in a pass over the stripe, this node would wait for a maker that does not look.
+                let is_again = is_from_check && due.stripes.contains(&stripe);
+                if is_due && (seen.insert((stripe, kept.stored.id.chunk)) || is_again) {
+                    batch.push(Kept { is_from_check, ..kept });
+                }
+            }
+            if batch.len() >= MAX_ITEMS {
+                self.visit(std::mem::take(&mut batch), pass).await;
+            } else if retry.is_none() {
+                yield_now().await;
+            }
+        }
+        self.visit(batch, pass).await;
+    }
+
+    /// The chunks of `witness` in its order, each once for each of its stripes.
+    fn kept_for(&self, witness: &Witness) -> Vec<Kept> {
+        let mut all = Vec::<Kept>::new();
+        for (stored, record) in self.holder.look(|inventory| inventory.kept_for(witness)) {
+            let mut of_chunk = all.iter_mut().rev().take_while(|it| it.stored.id.chunk == stored.id.chunk);
+            match of_chunk.find(|it| it.stored.stripe == stored.stripe) {
+                Some(kept) if kept.own.contains(&stored.id.fragment) => {}
+                Some(kept) => kept.own.push(stored.id.fragment),
+                None => {
+                    all.push(Kept { own: vec![stored.id.fragment], stored, record, is_from_check: false })
+                }
+            }
+        }
+        all
+    }
+
+    /// Those of `chunks` of which this node or the next holder has anything but its own fragment.
+    async fn check(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Kept> {
+        let mut doubtful = Vec::new();
+        for (stripe, chunks) in by_stripe(chunks) {
+            let Some(group) = self.groups.recorded(stripe) else { continue };
+            let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
+            let mut places =
+                Vec::from_iter(group.holders.iter().map(|it| self.groups.life(*it)).zip(fragments));
+            places.retain(|(node, _)| pass.expects(stripe, *node));
+            let Some(own) = places.iter().position(|(node, _)| *node == self.groups.me) else {
+                doubtful.extend(chunks);
+                continue;
+            };
+            let next = places[(own + 1) % places.len()];
+            let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
+            let is_right =
+                |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);
+            doubtful
+                .extend(chunks.into_iter().zip(found).filter(|(it, at)| !is_right(&it.1, at)).map(|it| it.0));
+        }
+        let mut doubtful =
+            Vec::from_iter(doubtful.into_iter().map(|(_, it)| Kept { is_from_check: true, ..it }));
+        doubtful.sort_by_key(|it| it.stored.position);
+        doubtful
+    }
+
+    /// Settles `chunks` in their order, or leaves them for later.
+    async fn visit(&self, chunks: Vec<Kept>, pass: &Pass) {
+        let mut open = self.open_among(chunks, pass).await;
+        if !open.is_empty() && !pass.fresh_marks.initialized() {
+            // Meanwhile, writes that were under way end too.
+            pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
+            open = self.open_among(open.into_iter().map(|(kept, ..)| kept).collect(), pass).await;
+        }
+        let each = async |(mut kept, found, survey): (Kept, _, Rc<Survey>)| {
+            // It may have been freed or evicted while it waited for the others.
+            let mut now = self.kept_for(&Witness::of(kept.stored.id.chunk, kept.record)).into_iter();
+            let Some(Kept { own, .. }) = now.find(|it| it.stored.stripe == kept.stored.stripe) else {
+                return;
+            };
+            kept.own.retain(|it| own.contains(it));
+            if !self.goes_on(pass) || self.settle(&mut kept, found, &survey, pass).await.is_none() {
+                pass.leave(&kept);
+            }
+        };
+        stream::iter(open).for_each_concurrent(CHUNKS_AT_ONCE, each).await;
+    }
+
+    /// Those of `chunks` for which this node has a step to take now.
+    async fn open_among(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<(Kept, Locations, Rc<Survey>)> {
+        let survey = async |(stripe, chunks): (_, Vec<_>)| (self.survey(stripe, &chunks, pass).await, chunks);
+        let mut open = BTreeMap::new();
+        for (survey, chunks) in join_all(by_stripe(chunks).into_iter().map(survey)).await {
+            let Some((survey, found)) = survey else {
+                chunks.iter().for_each(|(_, kept)| pass.leave(kept));
+                continue;
+            };
+            for ((at, kept), found) in chunks.into_iter().zip(found) {
+                match survey.target.step(kept.maker(), &kept.own, &found) {
+                    Step::Rest if survey.is_complete => {}
+                    Step::Wait
+                        if survey.is_complete && survey.target.lacks_only_unable(&kept.own, &found) => {}
+                    Step::Rest | Step::Wait => pass.leave(&kept),
+                    Step::Write { .. } | Step::Erase(..) => {
+                        _ = open.insert(at, (kept, found, survey.clone()))
+                    }
+                }
+            }
+        }
+        open.into_values().collect()
+    }
+
+    async fn survey(
+        &self,
+        stripe: Stripe,
+        chunks: &[(usize, Kept)],
+        pass: &Pass,
+    ) -> Option<(Rc<Survey>, Vec<Locations>)> {
+        let me = self.groups.me;
+        let group = self.groups.recorded(stripe).filter(|it| it.names(me.key) && self.goes_on(pass))?;
+        let (layout, nodes) =
+            (layout_of(&group)?, Vec::from_iter(group.nodes().map(|it| self.groups.life(it))));
+        let Found { locations, unheard, .. } = self.ask(&group, chunks, |_| true).await;
+        let (is_heard, is_complete) =
+            (!unheard.contains(&me), !unheard.iter().any(|it| pass.expects(stripe, *it)));
+        let leaving = nodes.iter().filter(|it| self.groups.topology().member(it.key).is_some_and(is_leaving));
+        let target = Target { me, layout, leaving: leaving.copied().collect(), nodes, unable: unheard };
+        is_heard.then(|| (Rc::new(Survey { epoch: group.epoch, target, is_complete }), locations))
+    }
+
+    /// Asks those of the group that are `wanted`, unless they are silent or starting.
+    async fn ask(
+        &self,
+        group: &DriveGroup,
+        chunks: &[(usize, Kept)],
+        wanted: impl Fn(NodeId) -> bool,
+    ) -> Found {
+        let answers = |node| {
+            node == self.groups.me
+                || self
+                    .groups
+                    .health
+                    .borrow()
+                    .report(node)
+                    .is_some_and(|it| it.condition != Condition::Opening)
+        };
+        let away = Vec::from_iter(
+            group.nodes().map(|it| self.groups.life(it)).filter(|it| !wanted(*it) || !answers(*it)),
+        );
+        let chunks = Vec::from_iter(chunks.iter().map(|(_, kept)| kept.listed()));
+        self.locator.find(&chunks, Goal::Census, Scope::Survey { epoch: group.epoch, away: &away }).await
+    }
+}
+
+/// Each with its place among all.
+fn by_stripe(chunks: Vec<Kept>) -> BTreeMap<Stripe, Vec<(usize, Kept)>> {
+    let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
+    chunks.into_iter().enumerate().for_each(|it| by_stripe.entry(it.1.stored.stripe).or_default().push(it));
+    by_stripe
+}
+
+impl Progress {
+    /// Before a stop, this node passes on the chunks that it has alone, if their other holders are there or about to be.
+    pub(super) async fn catch_up(&self, groups: &Groups, holder: &Holder) {
+        let with_copies = |it: &Inventory| {
+            BTreeSet::from_iter(it.tallies().iter().filter(|(_, it)| it.whole_copies > 0).map(|(it, _)| *it))
+        };
+        let (stripes, began) = (holder.look(with_copies), Instant::now());
+        let is_expected = |key| {
+            let is_stopping = groups.topology().member(key).is_none_or(|it| it.stopping);
+            _ = groups.standing_of(key);
+            let condition = groups.health.borrow().report(groups.life(key)).map(|it| it.condition);
+            // One that is silent may have returned since the last ping.
+            !is_stopping
+                && condition.map_or(began.elapsed() < 2 * PING_INTERVAL, |it| it == Condition::Opening)
+        };
+        while stripes.iter().any(|it| groups.of(*it).holders.iter().copied().any(is_expected)) {
+            sleep(PING_INTERVAL / 20).await;
+        }
+        self.demanded.send_replace(stripes);
+        groups.changed.send_replace(());
+        drop(self.demanded.subscribe().wait_for(BTreeSet::is_empty).await);
+    }
+}
+
+impl Pass {
+    /// Whether `node` was present in the group of `stripe` when it began.
+    fn expects(&self, stripe: Stripe, node: NodeId) -> bool {
+        self.outlines.get(&stripe).is_some_and(|it| it.nodes.iter().any(|(present, ..)| *present == node))
+    }
+
+    fn leave(&self, kept: &Kept) {
+        let (Stored { id, stripe, .. }, &Kept { record, is_from_check, .. }) = (&kept.stored, kept);
+        self.left.borrow_mut().push(Unsettled { chunk: id.chunk, stripe: *stripe, record, is_from_check });
+    }
+}
+
+impl Kept {
+    fn listed(&self) -> ChunkRef {
+        ChunkRef { stripe: Some(self.stored.stripe), ..ChunkRef::bare(self.stored.id.chunk, 1, 0) }
+    }
+
+    fn maker(&self) -> Maker {
+        if self.is_from_check { Maker::BeforeTheGap } else { Maker::ByLot(self.stored.id.chunk) }
+    }
+}
