@@ -18,6 +18,8 @@ T = TypeVar("T")
 # Only a bug takes this long, even on a busy machine.
 TIMEOUT = 300
 BOOT_TIMEOUT = 90
+# A check runs a whole cluster with its etcd in one guest, which saturates two emulated processors.
+PROCESSORS = min(max(len(os.sched_getaffinity(0)) // 4, 2), 8)
 END = "--- exit status "
 PR_SET_PDEATHSIG = 1
 # A packet of Soft-RoCE then carries 4 KiB.
@@ -36,7 +38,7 @@ class Guest:
         self.number, self.address, self.rails = number, f"192.0.2.{number}", range(1, 1 + len(rails))
         self.console = initramfs.with_name(f"console-{number}")
         command = image.unpacked(image.DEBIAN / "usr/bin/qemu-system-x86_64")
-        command += ["-accel", "tcg,thread=multi", "-cpu", "Nehalem", "-smp", "2", "-m", "3G"]
+        command += ["-accel", "tcg,thread=multi", "-cpu", "Nehalem", "-smp", str(PROCESSORS), "-m", "3G"]
         command += ["-nodefaults", "-no-user-config", "-display", "none", "-no-reboot"]
         command += [
             part for it in ["seabios", "qemu"] for part in ["-L", str(image.DEBIAN / "usr/share" / it)]
