@@ -9,6 +9,9 @@ COPY crates crates
 RUN cargo build --release --locked --package tensorkeel
 
 FROM debian:bookworm-slim
+# For RDMA. Debian keeps only the newest version of a package.
+# hadolint ignore=DL3008
+RUN apt-get update && apt-get install --yes --no-install-recommends ibverbs-providers && rm -r /var/lib/apt/lists/*
 # For publishing from S3.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/release/tensorkeel /usr/local/bin/

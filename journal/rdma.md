@@ -66,3 +66,19 @@ It is not among the tests, because a fourth run outlasted the 300 s that a comma
 - The test of a hostile read passed nothing to the wire at first: its own queue pair allowed no reads, and it timed out. It now requires the card's refusal.
 
 On 32 quiet cores, five alternate runs of `turns` then had median tails of 35.0 ms at 8cb426f and 35.3 at 134e479, with ranges of 34.7 to 36.5 and 34.3 to 36.3. So TCP pays about 1%.
+
+## Choosing cards on a GPU host
+
+**The problem**, from reading the choice against how such hosts are wired. Each rail often has a routed subnet of its own, and a front-end card shares one with every host.
+Pairs in one subnet always won, so all payloads took the front-end card, and its failure led to TCP and not to the rails. Slow cards that only manage a switch counted like any other.
+
+| option | verdict |
+|---|---|
+| Use every pair, in a subnet or routed | Two cards cabled back to back have no route, and each try of a dead pair costs a turn up to 1 s. A path that is sure to exist should not share its streams with a guess that adds no rate |
+| Use only the fastest class of ports | One card of 400 Gbit/s would beat eight of 200 |
+| **Rate each set of pairs, and use the best** | Chosen. Streams take pairs in turn, so a set is worth its slowest pair times their number. Failed pairs are removed before the choice, so each set stands in for the others |
+
+A port that requires a global route header now says so in its address, because both ends must agree on it. Memory is registered with relaxed ordering, which a card that lacks it ignores.
+Soft-RoCE can show none of this: the choice and the header have tests on made-up ports, and the new offsets are checked against the library's header. No gain is measured.
+
+Cards are still not chosen by NUMA node. The arena has no placement, so a payload is no nearer to one card than to another.

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Device;
 use crate::sys::{
-    self, IBV_GID_TYPE_IB, IBV_GID_TYPE_ROCE_V2, IBV_PORT_ACTIVE, ibv_gid_entry, ibv_port_attr,
+    self, IBV_GID_TYPE_IB, IBV_GID_TYPE_ROCE_V2, IBV_PORT_ACTIVE, IBV_QPF_GRH_REQUIRED, ibv_gid_entry,
+    ibv_port_attr,
 };
 
 const MAX_GIDS: usize = 1024;
@@ -40,6 +41,10 @@ pub struct Address {
     pub lid: u16,
     /// As `enum ibv_mtu`.
     pub mtu: u8,
+    /// Its rate, in Gbit/s.
+    pub gbit: u16,
+    /// Its packets need a global route header: those of RoCE, and of some of InfiniBand's virtual functions.
+    pub is_global: bool,
 }
 
 /// What carries a port's packets.
@@ -108,10 +113,23 @@ fn address(entry: &ibv_gid_entry, port: &ibv_port_attr, interfaces: &[Interface]
         Some(IfAddr::V6(address)) => address.prefixlen,
         None => DEFAULT_PREFIX_BITS,
     };
-    Some(Address { network, gid, prefix_bits, lid: port.lid, mtu: port.active_mtu as u8 })
+    let is_global = network != Network::InfiniBand || u32::from(port.flags) & IBV_QPF_GRH_REQUIRED != 0;
+    let gbit = gbit(port.active_width, port.active_speed);
+    Some(Address { network, gid, prefix_bits, lid: port.lid, mtu: port.active_mtu as u8, gbit, is_global })
+}
+
+/// Each of the two is one bit, which selects the number of lanes or the rate of a lane.
+fn gbit(width: u8, speed: u8) -> u16 {
+    let select = |table: &[u16], bit: u8| table.get(bit.trailing_zeros() as usize).copied().unwrap_or(1);
+    select(&[1, 4, 8, 12, 2], width) * select(&[2, 4, 8, 10, 14, 25, 50, 100], speed)
 }
 
 impl Address {
+    /// Whether the packets between the two need a global route header. Both ends must agree on that.
+    pub(crate) fn needs_route_to(&self, other: &Self) -> bool {
+        self.is_global || other.is_global
+    }
+
     /// Whether `other` is in this one's subnet.
     pub fn is_beside(&self, other: &Self) -> bool {
         let shared_bits = (self.gid.to_bits() ^ other.gid.to_bits()).leading_zeros();
@@ -131,5 +149,31 @@ impl fmt::Display for Address {
 impl fmt::Display for Port {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{} ({})", self.device.name(), self.number, self.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn infiniband(flags: u8, active_width: u8, active_speed: u8) -> Address {
+        // SAFETY: both structures hold only integers.
+        let (entry, port) = unsafe { (mem::zeroed(), mem::zeroed()) };
+        address(&entry, &ibv_port_attr { flags, active_width, active_speed, ..port }, &[]).unwrap()
+    }
+
+    #[test]
+    fn infiniband_takes_a_global_route_only_if_either_port_requires_it() {
+        let (plain, virtual_function) = (infiniband(0, 2, 128), infiniband(1, 2, 128));
+
+        assert!(!plain.needs_route_to(&plain));
+        assert!(plain.needs_route_to(&virtual_function) && virtual_function.needs_route_to(&plain));
+    }
+
+    #[test]
+    fn a_rate_is_the_lanes_times_their_speed() {
+        let rates = [(2, 128), (16, 64), (2, 16), (1, 32), (0, 0)].map(|(a, b)| infiniband(0, a, b).gbit);
+
+        assert_eq!(rates, [400, 100, 56, 25, 1]);
     }
 }

@@ -9,7 +9,7 @@ use memmap2::MmapMut;
 use parking_lot::RwLock;
 
 use crate::Device;
-use crate::sys::{IBV_ACCESS_LOCAL_WRITE, Owned, ibv_mr, ibv_sge};
+use crate::sys::{IBV_ACCESS_LOCAL_WRITE, IBV_ACCESS_RELAXED_ORDERING, Owned, ibv_mr, ibv_sge};
 
 /// The end and the local key of each registered range, by its start.
 pub(crate) type Keys = RwLock<BTreeMap<usize, (usize, u32)>>;
@@ -35,9 +35,17 @@ impl Device {
     /// They must stay mapped to the same pages until the result is dropped, and overlap no other registration.
     pub unsafe fn register(self: &Arc<Self>, addresses: Range<usize>) -> io::Result<Registration> {
         let (start, len) = (ptr::with_exposed_provenance_mut(addresses.start), addresses.len());
+        // Nothing reads a payload before its completion, so the card may write its bytes in any order.
+        let access = IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_RELAXED_ORDERING;
         // SAFETY: the caller vouches for the range, and the registration keeps the device.
         let (key, region) = unsafe {
-            let region = (self.verbs.ibv_reg_mr)(self.domain.as_ptr(), start, len, IBV_ACCESS_LOCAL_WRITE);
+            let region = (self.verbs.ibv_reg_mr_iova2)(
+                self.domain.as_ptr(),
+                start,
+                len,
+                addresses.start as u64,
+                access,
+            );
             let what = "register memory, for which the limit on locked memory may be too low";
             let region = Owned::new(what, region, self.verbs.ibv_dereg_mr)?;
             ((*region.as_ptr()).lkey, region)

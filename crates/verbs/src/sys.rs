@@ -53,9 +53,11 @@ macro_rules! functions {
 constants! {
     IBV_TRANSPORT_IB = 0;
     IBV_PORT_ACTIVE = 4;
+    IBV_QPF_GRH_REQUIRED = 1;
     IBV_GID_TYPE_IB = 0;
     IBV_GID_TYPE_ROCE_V2 = 2;
     IBV_ACCESS_LOCAL_WRITE = 1;
+    IBV_ACCESS_RELAXED_ORDERING = 1 << 20;
     IBV_QPT_RC = 2;
     IBV_QPS_INIT = 1;
     IBV_QPS_RTR = 2;
@@ -100,7 +102,10 @@ structures! {
     ibv_mr { _first: [usize; 4], _handle: u32, lkey: u32, rkey: u32 }
     ibv_comp_channel { _context: usize, fd: c_int }
     ibv_qp { _first: [usize; 6], _handle: u32, qp_num: u32 }
-    ibv_port_attr { state: u32, _max_mtu: u32, active_mtu: u32, _first: [u16; 11], lid: u16, _rest: [u32; 8] }
+    ibv_port_attr {
+        state: u32, _max_mtu: u32, active_mtu: u32, _first: [u16; 11], lid: u16, _second: [u8; 7], active_width: u8,
+        active_speed: u8, _third: [u8; 2], flags: u8, _rest: [u32; 5],
+    }
     ibv_gid_entry { gid: ibv_gid, gid_index: u32, port_num: u32, gid_type: u32, _ndev_ifindex: u32 }
     ibv_qp_cap { max_send_wr: u32, max_recv_wr: u32, max_send_sge: u32, max_recv_sge: u32, _max_inline_data: u32 }
     ibv_qp_init_attr {
@@ -134,7 +139,7 @@ functions! {
     fn _ibv_query_gid_table(*mut ibv_context, *mut ibv_gid_entry, usize, u32, usize) -> isize;
     fn ibv_alloc_pd(*mut ibv_context) -> *mut ibv_pd;
     fn ibv_dealloc_pd(*mut ibv_pd) -> c_int;
-    fn ibv_reg_mr(*mut ibv_pd, *mut c_void, usize, c_uint) -> *mut ibv_mr;
+    fn ibv_reg_mr_iova2(*mut ibv_pd, *mut c_void, usize, u64, c_uint) -> *mut ibv_mr;
     fn ibv_dereg_mr(*mut ibv_mr) -> c_int;
     fn ibv_create_comp_channel(*mut ibv_context) -> *mut ibv_comp_channel;
     fn ibv_destroy_comp_channel(*mut ibv_comp_channel) -> c_int;

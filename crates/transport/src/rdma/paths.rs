@@ -1,5 +1,7 @@
 //! Chooses the two ports that a stream's payloads go between, and remembers those that failed. It does no I/O.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::net::Ipv6Addr;
 use std::time::{Duration, Instant};
 
@@ -12,6 +14,8 @@ const MIN_BACKOFF: Duration = Duration::from_secs(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(320);
 /// How soon a peer that had no path is asked again, which costs one round trip.
 const OFFER_AGAIN: Duration = Duration::from_secs(2);
+/// More than two hosts have. It bounds the work that a peer's list of ports can cause.
+const MAX_RATES: usize = 8;
 
 /// A port here and one of a peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -64,14 +68,19 @@ impl Paths {
         ours: &[Address],
         theirs: &[Address],
     ) -> Result<(usize, usize), &'static str> {
-        let mut pairs = pairs(ours, theirs, Address::is_beside);
-        if pairs.is_empty() {
-            pairs = self::pairs(ours, theirs, |a, b| a.network == b.network);
-        }
-        if pairs.is_empty() {
+        let mut wirings = wirings(ours, theirs);
+        if wirings.iter().all(Vec::is_empty) {
             return Err("the two hosts have no active ports on one kind of network");
         }
-        pairs.retain(|&(a, b)| !self.is_avoided(now, peer, Path::new(&ours[a], &theirs[b])));
+        for pairs in &mut wirings {
+            pairs.retain(|&(a, b)| !self.is_avoided(now, peer, Path::new(&ours[a], &theirs[b])));
+        }
+        // Streams take the pairs in turn, so each carries only as much as the slowest.
+        let rate = |pairs: &Pairs| {
+            let slowest = pairs.iter().map(|&(a, b)| ours[a].gbit.min(theirs[b].gbit)).min();
+            slowest.map(|gbit| usize::from(gbit) * pairs.len())
+        };
+        let pairs = wirings.into_iter().min_by_key(|pairs| Reverse(rate(pairs))).unwrap_or_default();
         self.chosen += 1;
         let turn =
             self.chosen.checked_rem(pairs.len()).ok_or("every path between the two hosts has failed")?;
@@ -129,15 +138,45 @@ impl Paths {
     }
 }
 
+/// Positions of ports here and at a peer.
+type Pairs = Vec<(usize, usize)>;
+
+/// The sets of pairs to choose from, the surest first: ports that share a subnet, and then by a route those that
+/// share none. Either comes once for each rate, without the ports that are slower.
+fn wirings(ours: &[Address], theirs: &[Address]) -> Vec<Pairs> {
+    let rates = BTreeSet::from_iter(ours.iter().chain(theirs).map(|port| port.gbit));
+    let mut wirings = Vec::new();
+    for is_routed in [false, true] {
+        for &gbit in rates.iter().rev().take(MAX_RATES) {
+            let eligible = |side: &[Address], other: &[Address]| {
+                let fits = |port: &Address| {
+                    port.gbit >= gbit && is_routed != other.iter().any(|it| port.is_beside(it))
+                };
+                Vec::from_iter(side.iter().copied().enumerate().filter(|(_, port)| fits(port)))
+            };
+            let reach =
+                |a: &Address, b: &Address| if is_routed { a.network == b.network } else { a.is_beside(b) };
+            wirings.push(pairs(&eligible(ours, theirs), &eligible(theirs, ours), reach));
+        }
+    }
+    wirings
+}
+
 /// Within each group of ports that `reach` each other, pairs the first with the first and so on, until all are used.
 ///
 /// On a fabric with one rail for each card, that is the wiring. Trying every pair would cost a timeout for each.
-fn pairs(ours: &[Address], theirs: &[Address], reach: fn(&Address, &Address) -> bool) -> Vec<(usize, usize)> {
+fn pairs(
+    ours: &[(usize, Address)],
+    theirs: &[(usize, Address)],
+    reach: impl Fn(&Address, &Address) -> bool,
+) -> Pairs {
     let mut pairs = Vec::new();
-    for (index, port) in ours.iter().enumerate() {
-        let group = |side: &[Address]| Vec::from_iter((0..side.len()).filter(|&at| reach(port, &side[at])));
+    for (index, port) in ours {
+        let group = |side: &[(usize, Address)]| {
+            Vec::from_iter(side.iter().filter(|(_, other)| reach(port, other)).map(|&(at, _)| at))
+        };
         let (here, there) = (group(ours), group(theirs));
-        if here.first() == Some(&index) && !there.is_empty() {
+        if here.first() == Some(index) && !there.is_empty() {
             let count = here.len().max(there.len());
             pairs.extend(here.into_iter().cycle().zip(there.into_iter().cycle()).take(count));
         }
@@ -147,7 +186,6 @@ fn pairs(ours: &[Address], theirs: &[Address], reach: fn(&Address, &Address) -> 
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::net::Ipv4Addr;
 
     use tensorkeel_core::{Incarnation, NodeKey};
@@ -159,12 +197,20 @@ mod tests {
 
     fn roce(subnet: u8, host: u8) -> Address {
         let gid = Ipv4Addr::new(192, 0, subnet, host).to_ipv6_mapped();
-        Address { network: Network::Roce4, gid, prefix_bits: 120, lid: 0, mtu: 5 }
+        Address { network: Network::Roce4, gid, prefix_bits: 120, lid: 0, mtu: 5, gbit: 400, is_global: true }
     }
 
     fn infiniband(lid: u16) -> Address {
         let gid = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, lid);
-        Address { network: Network::InfiniBand, gid, prefix_bits: 64, lid, mtu: 5 }
+        Address {
+            network: Network::InfiniBand,
+            gid,
+            prefix_bits: 64,
+            lid,
+            mtu: 5,
+            gbit: 400,
+            is_global: false,
+        }
     }
 
     fn used(paths: &mut Paths, now: Instant, ours: &[Address], theirs: &[Address]) -> Vec<(usize, usize)> {
@@ -177,11 +223,42 @@ mod tests {
         let rails = [roce(1, 1), roce(2, 1)];
 
         assert_eq!(used(&rails, &[roce(2, 2), roce(1, 2)]), [(0, 1), (1, 0)]);
-        assert_eq!(used(&rails, &[roce(2, 2), roce(9, 2)]), [(1, 0)], "one subnet comes before a route");
+        assert_eq!(
+            used(&rails, &[roce(2, 2), roce(9, 2)]),
+            [(1, 0)],
+            "one subnet comes before an equal route"
+        );
         assert_eq!(used(&rails, &[roce(8, 2), roce(9, 2)]), [(0, 0), (1, 1)]);
         assert_eq!(used(&[infiniband(1), infiniband(2)], &[roce(1, 2), infiniband(3)]), [(0, 1), (1, 1)]);
         assert_eq!(used(&rails, &[infiniband(3)]), []);
         assert_eq!(used(&[], &rails), []);
+    }
+
+    #[test]
+    fn slow_cards_are_left_out_unless_they_add_to_the_rate() {
+        let used = |ours: &[_], theirs: &[_]| used(&mut Paths::default(), Instant::now(), ours, theirs);
+        let at = |gbit, lid| Address { gbit, ..infiniband(lid) };
+
+        let (ours, theirs) = ([at(100, 1), at(400, 2), at(400, 3)], [at(400, 4), at(400, 5), at(100, 6)]);
+        assert_eq!(used(&ours, &theirs), [(1, 0), (2, 1)]);
+        let mixed = [at(400, 1), at(200, 2), at(200, 3)];
+        assert_eq!(used(&mixed, &mixed), [(0, 0), (1, 1), (2, 2)]);
+        assert_eq!(used(&[at(400, 1)], &[at(100, 2)]), [(0, 0)]);
+    }
+
+    #[test]
+    fn routed_rails_and_a_shared_front_end_stand_in_for_each_other() {
+        let (mut paths, now) = (Paths::default(), Instant::now());
+        let (ours, theirs) = ([roce(0, 1), roce(1, 1), roce(2, 1)], [roce(0, 2), roce(8, 2), roce(9, 2)]);
+        let mut after_failure_of = |port: usize| {
+            paths.record(now, PEER, Setback::Failed(Path::new(&ours[port], &theirs[port])), "down");
+            used(&mut paths, now, &ours, &theirs)
+        };
+
+        assert_eq!(used(&mut Paths::default(), now, &ours, &theirs), [(1, 1), (2, 2)]);
+        assert_eq!(after_failure_of(1), [(0, 0)]);
+        assert_eq!(after_failure_of(0), [(2, 2)]);
+        assert_eq!(after_failure_of(2), []);
     }
 
     #[test]

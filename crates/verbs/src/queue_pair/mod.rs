@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::sys::{self, *};
-use crate::{Address, Buffer, Network, Port};
+use crate::{Address, Buffer, Port};
 
 /// The card repeats a packet after 4.096 µs times two to this power, which is 67 ms, and then six times more.
 const ACK_TIMEOUT: u8 = 14;
@@ -113,7 +113,7 @@ impl QueuePair {
             (it.dest_qp_num, it.rq_psn) = (other.number, other.first_sequence);
             (it.path_mtu, it.min_rnr_timer) = (port.address.mtu.min(address.mtu).into(), 1);
             (it.ah_attr.port_num, it.ah_attr.dlid) = (port.number, address.lid);
-            it.ah_attr.is_global = u8::from(address.network != Network::InfiniBand);
+            it.ah_attr.is_global = u8::from(port.address.needs_route_to(address));
             let route = &mut it.ah_attr.grh;
             (route.dgid.0, route.sgid_index, route.hop_limit) =
                 (address.gid.octets(), port.gid_index, HOP_LIMIT);
