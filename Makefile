@@ -4,6 +4,8 @@ PYTHON ?= python3
 VENV := $(CURDIR)/.venv
 # As if it were activated, which is how maturin and PyO3 find it.
 IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
+# Ours only wraps maturin's.
+export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
 # Targets may run side by side, and two installs into one environment may not.
 PIP := flock .venv .venv/bin/python -m pip install --quiet
