@@ -16,6 +16,6 @@ These are from before marks and seats. Seats spare the deaths of hosts that own 
 **Cause.** A shard's hints die with its owner. The directory knows only each chunk's first key, so nobody can tell which chunks have keys in that shard.
 Every owner therefore reads a page for each chunk of each of its chains (`prefixes::disk_keys`). That explains the bytes. The cause of the commits, eight for each host, was not looked for.
 
-**Not fixed.** The reading is paced, and costs time only. A fix with the keys' hashes in the directory was [built and not merged](one-index.md).
+**Fix, in part.** Hints are now [derived from the directory](one-index.md), and no drive is read for them. Without repair, the bytes on streams still grow, from 36 kB at 18 hosts to 91 kB at 36. What those are was not traced.
 
-**Test.** `an_owners_death_moves_no_more_bytes_in_a_larger_cluster`, which is expected to fail.
+**Test.** `an_owners_death_moves_no_more_bytes_in_a_larger_cluster`, which is expected to fail, and `the_hints_of_a_dead_owner_come_back_without_a_read_of_any_drive`.

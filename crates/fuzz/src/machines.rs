@@ -61,7 +61,7 @@ fn shard(input: &[u8]) {
                     command,
                 };
                 let reply = state.apply(&entry, &mut |_, notice| copies.notified(&notice));
-                if let Command::Session(_, op) = &entry.command {
+                if let Command::Session(_, op) | Command::Keyed(_, op, _) = &entry.command {
                     replied(&mut copies, now, op, &reply);
                 }
             }

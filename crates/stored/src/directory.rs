@@ -42,6 +42,9 @@ pub struct Part {
     /// Links, by namespace.
     #[prost(message, repeated, tag = "6")]
     pub links: Vec<Links>,
+    /// The keys of chains, which may be in other parts. Format 9 had none.
+    #[prost(message, repeated, tag = "7")]
+    pub keys: Vec<Keys>,
 }
 
 /// A sealed replica, apart from its sessions and links.
@@ -298,6 +301,20 @@ pub struct Links {
     /// Its epoch's index.
     #[prost(uint64, repeated, tag = "5")]
     pub indexes: Vec<u64>,
+}
+
+/// The keys of some consecutive blocks of a chain.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct Keys {
+    /// The key after which the chain is named.
+    #[prost(fixed64, tag = "1")]
+    pub chain: u64,
+    /// The position of the first.
+    #[prost(uint32, tag = "2")]
+    pub first: u32,
+    /// The upper six bytes of each one's id, big-endian, or zeros where that is not known.
+    #[prost(bytes, tag = "3")]
+    pub fingerprints: Vec<u8>,
 }
 
 /// The parts of a file, each decoded when it is asked for.

@@ -13,9 +13,9 @@ use futures::future::join_all;
 use tensorkeel_core::engine::Query;
 use tensorkeel_core::{ChunkId, ChunkRef, Error, Key, KeyHash, KeyId, SessionId, Version};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::state::Place;
 use tokio::time::Instant;
 
-use super::message::Place;
 use super::search::Search;
 use crate::sessions::Fetching;
 use crate::store::{Arrival, FetchError};
@@ -52,8 +52,8 @@ pub(super) struct Followed {
     described: HashSet<(Key, Option<Version>)>,
 }
 
-/// A chain that may continue the search, with the indices of chunks that have a key in their middle.
-type Leads = Vec<(KeyId, HashMap<usize, usize>)>;
+/// A chain that may continue the search, with the positions that the next key has in it and in the query.
+type Leads = Vec<(KeyId, Vec<(u32, usize)>)>;
 
 impl Followed {
     pub(super) fn has_ticket(&self) -> bool {
@@ -189,16 +189,16 @@ impl Search<'_> {
         self.look_up(near.chain(self.head_to_look_up()).chain(self.probes())).await;
 
         let mut leads = Leads::new();
-        let mut add = |chain, middle: Option<(usize, usize)>| {
+        let mut add = |chain, middle: Option<(u32, usize)>| {
             let known = leads.iter().position(|(known, _)| *known == chain).unwrap_or_else(|| {
-                leads.push((chain, HashMap::default()));
+                leads.push((chain, Vec::new()));
                 leads.len() - 1
             });
             leads[known].1.extend(middle);
         };
         for (&position, listing) in self.listings.range(next..).rev() {
-            for &Place { chain, index } in &listing.places {
-                add(chain, (position == next).then_some((index as usize, next)));
+            for &Place { chain, position: in_chain } in &listing.places {
+                add(chain, (position == next).then_some((in_chain, next)));
             }
         }
         self.listings
@@ -232,9 +232,12 @@ impl Search<'_> {
     }
 
     /// Fetches or describes the chunks of a chain that the query needs, and says which those were.
-    async fn request(&mut self, head: KeyId, middles: &HashMap<usize, usize>) -> Vec<ChunkId> {
+    async fn request(&mut self, head: KeyId, middles: &[(u32, usize)]) -> Vec<ChunkId> {
         let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
         let (mut positions, unlinked) = (Vec::new(), prefixes.sessions.unlinked(&chain));
+        let chunk_at = |position| prefixes.sessions.look_at(&chain, |copy| Some(copy?.locate(position)?.0));
+        let middles: HashMap<_, _> =
+            middles.iter().filter_map(|&(in_chain, next)| Some((chunk_at(in_chain)?, next))).collect();
         let is_needed = |index, chunk: &ChunkRef| {
             // Another put may have won its key.
             if unlinked.iter().any(|put| put.chunks.contains(&index)) {

@@ -1,205 +1,171 @@
-//! Brings hints to the owners of their keys in few messages.
+//! Brings parcels from the owners of chains to the owners of keys in few messages.
 //!
-//! The keys of one put belong to as many owners. So they go in two steps, each in batches: a writer sends them to a few
-//! *forwarders*, each of which stands for a part of the owners and passes on what all writers have sent. A part's
-//! forwarder is the owner of one fixed key. A writer keeps each batch until the forwarder has outlived it.
-//! A node that is being drained may end at any moment, so it holds nothing back.
+//! The keys of one put belong to as many owners. So parcels go in two steps: a publisher sends them to a few
+//! *forwarders*, each of which stands for a part of the owners and passes on what all publishers have sent. A part's
+//! forwarder is the owner of one fixed slot. Nothing is kept to be sent again, since checksums show what was lost.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{KeyId, Namespace, ShardConfig};
+use foldhash::HashMap;
+use futures::future::join_all;
+use tensorkeel_core::{NodeId, ShardConfig, Slot, frame};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
-use super::key_index::{KeyIndex, MAX_BATCH};
-use super::message::{Hints, Place, Question};
-use super::peers::Peers;
+use super::key_index::MAX_BATCH;
+use super::message::{Parcel, Question, Update};
+use super::peers::{Peers, Unanswered};
+use super::shard_map::ShardMap;
 use crate::directory::Directory;
 
 const PARTS: usize = 4;
-/// A hint waits this long at its writer and at its forwarder for others to share its message. It is promised in a second.
-const WRITER_DELAY: Duration = Duration::from_millis(400);
-const FORWARDER_DELAY: Duration = Duration::from_millis(200);
-/// A forwarder that has this many hints for a namespace waits no longer.
-const MAX_WAITING: usize = 4 * MAX_BATCH;
-/// How often a writer asks whether its forwarders still answer, and how long it waits.
-const PING_INTERVAL: Duration = Duration::from_secs(3);
-/// A forwarder that answers has passed on what was sent this long before.
-const PASSED_ON_AFTER: Duration = Duration::from_secs(1);
-/// Beyond this many batches for one forwarder, the oldest is forgotten.
-const MAX_UNCONFIRMED: usize = 256;
+/// A parcel waits this long at its forwarder for others to share its message.
+const DELAY: Duration = Duration::from_millis(200);
+/// How long parcels are sent again whenever their link breaks.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The hints that are on their way, from this node or through it.
-pub(super) struct Forwarding {
+/// What a publisher has yet to send.
+pub(super) struct Outbox {
     directory: Rc<Directory>,
-    index: Rc<KeyIndex>,
     peers: Rc<Peers>,
-    /// Its own, for each part.
-    unsent: RefCell<BTreeMap<Namespace, [Hints; PARTS]>>,
-    is_flush_due: Cell<bool>,
-    unconfirmed: RefCell<[VecDeque<Sent>; PARTS]>,
-    is_confirming: Cell<bool>,
-    /// Those that it is to pass on.
-    waiting: RefCell<BTreeMap<Namespace, Hints>>,
-    is_passing_on_due: Cell<bool>,
+    updates: HashMap<NodeId, Vec<Update>>,
+    len: usize,
+    last_number: u64,
+    last_sent: HashMap<NodeId, u64>,
 }
 
-struct Sent {
-    at: Instant,
-    namespace: Namespace,
-    hints: Hints,
+/// This node's part as a forwarder.
+pub(super) struct Forwarding {
+    peers: Rc<Peers>,
+    /// The parcels for each owner, and the size of their updates.
+    waiting: RefCell<BTreeMap<NodeId, (Vec<Parcel>, usize)>>,
+    is_due: Cell<bool>,
+}
+
+impl Outbox {
+    pub(super) fn new(directory: Rc<Directory>, peers: Rc<Peers>) -> Self {
+        Self {
+            directory,
+            peers,
+            updates: HashMap::default(),
+            len: 0,
+            last_number: 0,
+            last_sent: HashMap::default(),
+        }
+    }
+
+    /// The number of the parcels that are being filled.
+    pub(super) fn number(&self) -> u64 {
+        self.last_number + 1
+    }
+
+    /// Adds an update for the owner of the shard `to`, and sends all once there are enough.
+    pub(super) async fn push(&mut self, shards: &ShardMap, to: usize, update: Update) {
+        let Some(owner) = shards.owner(to) else { return };
+        self.updates.entry(owner).or_default().push(update);
+        self.len += 1;
+        if self.len == PARTS * MAX_BATCH {
+            Box::pin(self.flush(shards)).await;
+        }
+    }
+
+    /// Returns once the forwarders have everything, so a publisher never runs far ahead of them.
+    pub(super) async fn flush(&mut self, shards: &ShardMap) {
+        (self.len, self.last_number) = (0, self.last_number + 1);
+        if self.last_sent.len() > shards.len() {
+            self.last_sent.retain(|node, _| shards.is_owner(*node));
+        }
+        let (peers, number, mut parts) = (&self.peers, self.last_number, BTreeMap::<_, Vec<_>>::new());
+        for (owner, updates) in self.updates.drain() {
+            let previous = self.last_sent.insert(owner, number).unwrap_or(0);
+            let forwarder = shards.owner(shards.number_at(forwarder_slot(owner.key.0 as usize % PARTS)));
+            let mut encoded = Vec::new();
+            frame::encode(&updates, &mut encoded);
+            let parcel = Parcel { from: peers.me(), number, previous, updates: encoded.into() };
+            parts.entry(forwarder.unwrap_or(owner)).or_default().push((owner, parcel));
+        }
+        let send = async |(forwarder, parcels): (_, Vec<_>)| {
+            // One that is only slow is waited for. Overtaking it would make its parcels count as lost, and their
+            // restatement would add to the load.
+            let mut answer = pin!(peers.ask(forwarder, Question::Forward(parcels.clone()), DELIVERY_TIMEOUT));
+            let has_taken = loop {
+                match timeout(DELAY / 2, &mut answer).await {
+                    Ok(answer) => break answer.is_ok(),
+                    Err(_) if self.directory.seems_dead(forwarder) => break false,
+                    Err(_) => {}
+                }
+            };
+            if !has_taken {
+                parcels.into_iter().for_each(|(owner, parcel)| deliver(peers, owner, vec![parcel]));
+            }
+        };
+        join_all(parts.into_iter().map(send)).await;
+    }
 }
 
 impl Forwarding {
-    pub(super) fn new(directory: Rc<Directory>, index: Rc<KeyIndex>, peers: Rc<Peers>) -> Rc<Self> {
-        let (unsent, is_flush_due, unconfirmed, is_confirming, waiting, is_passing_on_due) =
-            Default::default();
-        Rc::new(Self {
-            directory,
-            index,
-            peers,
-            unsent,
-            is_flush_due,
-            unconfirmed,
-            is_confirming,
-            waiting,
-            is_passing_on_due,
-        })
+    pub(super) fn new(peers: Rc<Peers>) -> Rc<Self> {
+        Rc::new(Self { peers, waiting: RefCell::default(), is_due: Cell::new(false) })
     }
 
-    /// Has `hints` with their owners within a second.
-    pub(super) fn enqueue(
-        self: &Rc<Self>,
-        namespace: &Namespace,
-        hints: impl Iterator<Item = (KeyId, Place)>,
-    ) {
-        let mut unsent = self.unsent.borrow_mut();
-        let parts = unsent.entry(namespace.clone()).or_default();
-        for (key, place) in hints {
-            let part = self.index.owner_of(key).map_or(0, |owner| owner.key.0 as usize % PARTS);
-            parts[part].push((key, place));
-            if parts[part].len() == MAX_BATCH {
-                self.send(part, namespace.clone(), std::mem::take(&mut parts[part]));
-            }
-        }
-        drop(unsent);
-        self.flush_if_draining();
-        if !self.is_flush_due.replace(true) {
-            spawn_local(self.clone().flush());
-        }
-    }
-
-    /// Takes `hints` from a writer, to pass them on.
-    pub(super) fn forward(self: &Rc<Self>, namespace: Namespace, hints: Hints) {
+    pub(super) fn forward(self: &Rc<Self>, parcels: Vec<(NodeId, Parcel)>) {
         let mut waiting = self.waiting.borrow_mut();
-        let batch = waiting.entry(namespace.clone()).or_default();
-        batch.extend(hints);
-        if batch.len() >= MAX_WAITING {
-            self.pass_on(&namespace, std::mem::take(batch));
-        }
-        drop(waiting);
-        self.flush_if_draining();
-        if !self.is_passing_on_due.replace(true) {
-            spawn_local(self.clone().flush_waiting());
-        }
-    }
-
-    /// What was sent to the last owner of `shard` may be lost.
-    pub(super) fn send_again(self: &Rc<Self>, shard: &ShardConfig) {
-        for part in (0..PARTS).filter(|part| shard.covers(forwarder_key(*part).slot())) {
-            let batches = std::mem::take(&mut self.unconfirmed.borrow_mut()[part]);
-            batches.into_iter().for_each(|sent| self.send(part, sent.namespace, sent.hints));
-        }
-    }
-
-    pub(super) fn flush_if_draining(self: &Rc<Self>) {
-        if self.directory.machine().topology().member(self.peers.me().key).is_some_and(|me| me.draining) {
-            self.send_unsent();
-            self.pass_on_waiting();
-        }
-    }
-
-    async fn flush(self: Rc<Self>) {
-        sleep(WRITER_DELAY).await;
-        self.is_flush_due.set(false);
-        self.send_unsent();
-    }
-
-    fn send_unsent(self: &Rc<Self>) {
-        for (namespace, parts) in self.unsent.take() {
-            for (part, hints) in parts.into_iter().enumerate().filter(|(_, hints)| !hints.is_empty()) {
-                self.send(part, namespace.clone(), hints);
+        for (owner, parcel) in parcels {
+            let batch = waiting.entry(owner).or_default();
+            batch.1 += parcel.updates.len();
+            batch.0.push(parcel);
+            if batch.1 >= MAX_BATCH * size_of::<Update>() {
+                deliver(&self.peers, owner, std::mem::take(batch).0);
             }
         }
-    }
-
-    fn send(self: &Rc<Self>, part: usize, namespace: Namespace, hints: Hints) {
-        if let Some(forwarder) = self.index.owner_of(forwarder_key(part)) {
-            self.peers.tell(forwarder, Question::Forward(namespace.clone(), hints.clone()));
-        }
-        let unconfirmed = &mut self.unconfirmed.borrow_mut()[part];
-        if unconfirmed.len() == MAX_UNCONFIRMED {
-            unconfirmed.pop_front();
-        }
-        unconfirmed.push_back(Sent { at: Instant::now(), namespace, hints });
-        if !self.is_confirming.replace(true) {
-            spawn_local(self.clone().confirm());
+        if !self.is_due.replace(true) {
+            spawn_local(self.clone().deliver_later());
         }
     }
 
-    async fn confirm(self: Rc<Self>) {
-        while self.unconfirmed.borrow().iter().any(|batches| !batches.is_empty()) {
-            sleep(PING_INTERVAL).await;
-            for part in (0..PARTS).filter(|part| !self.unconfirmed.borrow()[*part].is_empty()) {
-                let asked = Instant::now();
-                if let Some(forwarder) = self.index.owner_of(forwarder_key(part))
-                    && self.peers.ask(forwarder, Question::Ping, PING_INTERVAL).await.is_ok()
-                {
-                    self.unconfirmed.borrow_mut()[part].retain(|sent| sent.at + PASSED_ON_AFTER > asked);
-                }
-            }
-        }
-        self.is_confirming.set(false);
-    }
-
-    async fn flush_waiting(self: Rc<Self>) {
-        sleep(FORWARDER_DELAY).await;
-        self.is_passing_on_due.set(false);
-        self.pass_on_waiting();
-    }
-
-    fn pass_on_waiting(&self) {
-        self.waiting.take().into_iter().for_each(|(namespace, hints)| self.pass_on(&namespace, hints));
-    }
-
-    fn pass_on(&self, namespace: &Namespace, hints: Hints) {
-        let mut by_owner = BTreeMap::new();
-        self.index.address(hints.into_iter(), &mut by_owner);
-        for (owner, hints) in by_owner {
-            hints.chunks(MAX_BATCH).for_each(|batch| self.index.deliver(owner, namespace, batch.to_vec()));
+    async fn deliver_later(self: Rc<Self>) {
+        sleep(DELAY).await;
+        self.is_due.set(false);
+        for (owner, (parcels, _)) in self.waiting.take().into_iter().filter(|(_, batch)| batch.1 > 0) {
+            deliver(&self.peers, owner, parcels);
         }
     }
 }
 
-/// The key whose owner forwards `part`. Shards are dealt in turn, so keys at equal distances would share an owner.
-fn forwarder_key(part: usize) -> KeyId {
-    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    KeyId((part as u64).wrapping_mul(GOLDEN_RATIO))
+/// Whether the owner of `shard` is a forwarder.
+pub(super) fn forwards(shard: &ShardConfig) -> bool {
+    (0..PARTS).any(|part| shard.covers(forwarder_slot(part)))
+}
+
+fn deliver(peers: &Rc<Peers>, owner: NodeId, parcels: Vec<Parcel>) {
+    let (peers, publishers) = (peers.clone(), BTreeSet::from_iter(parcels.iter().map(|parcel| parcel.from)));
+    spawn_local(async move {
+        // One that is gone will have a successor, of whom the publishers hear anyway.
+        if let Err(Unanswered::Silent) = peers.ask(owner, Question::Deliver(parcels), DELIVERY_TIMEOUT).await
+        {
+            publishers.into_iter().for_each(|publisher| peers.tell(publisher, Question::Missed(owner)));
+        }
+    });
+}
+
+/// The slot whose owner forwards `part`. Shards are dealt in turn, so slots at equal distances would share an owner.
+fn forwarder_slot(part: usize) -> Slot {
+    const GOLDEN_RATIO: u32 = 0x9e37_79b9;
+    Slot((part as u32).wrapping_mul(GOLDEN_RATIO))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]
     fn each_part_has_its_own_forwarder_in_a_cluster_as_it_is_founded() {
         for hosts in [7, 25, 100, 400, 1000] {
-            let host = |part| ((u64::from(forwarder_key(part).slot().0) * 4 * hosts) >> u32::BITS) % hosts;
+            let host = |part| ((u64::from(forwarder_slot(part).0) * 4 * hosts) >> u32::BITS) % hosts;
             assert_eq!(BTreeSet::from_iter((0..PARTS).map(host)).len(), PARTS, "{hosts} hosts");
         }
     }

@@ -26,7 +26,7 @@ impl Prefixes {
     /// Checks each chain that has just become the only one here to list a chunk.
     pub(super) async fn check_new_heirs(self: Rc<Self>) {
         loop {
-            let heirs = stream::iter(self.announcer.new_heirs().await);
+            let heirs = stream::iter(self.describer.new_heirs().await);
             heirs.for_each_concurrent(AT_ONCE, async |heir| _ = self.check_heir(&heir).await).await;
         }
     }

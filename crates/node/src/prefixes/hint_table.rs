@@ -1,129 +1,165 @@
-//! An owner's hints: the place of each key that was put, in 16 bytes. A key that several chains list may have a few.
+//! An owner's hints, in 16 bytes each.
 //!
 //! There is a hint for each block, so their size counts. They lie in short sorted lists that grow by an eighth at a
-//! time, since a hash table would be a third empty on average. Only 52 bits of a key are kept, its slot among them.
+//! time, since a hash table would be a third empty on average.
 
-use std::ops::{Range, RangeInclusive};
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::KeyId;
+use smallvec::SmallVec;
+use tensorkeel_core::{KeyId, MAX_CHUNK_BLOCKS, Slot};
+use tensorkeel_protocol::state::{Fingerprint, Hint, MAX_ENTRIES, Place};
+use tokio::task::yield_now;
 
-use super::message::{Hints, Place};
+use super::key_index::MAX_BATCH;
 
+/// A fingerprint leaves out so many low bits of its key's id. The next ones choose its bucket.
+const UNUSED_BITS: u32 = 16;
 const BUCKET_BITS: u32 = 12;
-/// A key keeps its first place, which is usually that of its put, and its latest others.
-const MAX_PLACES: usize = 3;
-const INDEX_MASK: u64 = (1 << 24) - 1;
+const POSITION_MASK: u64 = (1 << (UNUSED_BITS + BUCKET_BITS)) - 1;
+const _: () = assert!((MAX_ENTRIES * MAX_CHUNK_BLOCKS) as u64 <= POSITION_MASK + 1);
+/// A lookup gives so many of a key's latest places, and its first, which is usually that of its put.
+const LATEST_PLACES: usize = 2;
 
-/// The hints of one namespace, in buckets by the low bits of their keys.
+/// A set of hints.
 #[derive(Default)]
 pub(super) struct HintTable {
-    buckets: HashMap<Bucket, Vec<Hint>>,
-    len: usize,
+    buckets: RefCell<HashMap<Bucket, Vec<Packed>>>,
+    len: Cell<usize>,
 }
 
 /// A small part of a table. Whoever goes through all hints lets other tasks run between these.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Bucket(u16);
 
-#[derive(Clone, Copy)]
-struct Hint {
-    /// The high bits of the key, and below them the chunk's index.
-    key_and_index: u64,
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Packed {
+    /// The high bits of the key, and below them the position.
+    key_and_position: u64,
     chain: KeyId,
 }
 
 impl HintTable {
-    /// The places of `key`, the latest first.
-    pub(super) fn get(&self, key: KeyId) -> impl Iterator<Item = Place> {
-        let hints = self.buckets.get(&Bucket::of(key)).map_or(&[][..], Vec::as_slice);
-        hints[within(hints, key..=key)].iter().rev().map(Hint::place)
+    /// Some places of `key`, the latest first.
+    pub(super) fn get(&self, key: Fingerprint) -> SmallVec<[Place; 1]> {
+        let buckets = self.buckets.borrow();
+        let hints = buckets.get(&Bucket::of(key)).map_or(&[][..], Vec::as_slice);
+        let [first, others @ ..] = &hints[of_key(hints, key)] else { return SmallVec::new() };
+        others.iter().rev().take(LATEST_PLACES).chain([first]).map(Packed::place).collect()
     }
 
-    /// Replaces the hint that `key` has for the same chain, if any.
-    pub(super) fn insert(&mut self, key: KeyId, Place { chain, index }: Place) {
-        let hint = Hint { key_and_index: key.0 & !INDEX_MASK | u64::from(index).min(INDEX_MASK), chain };
-        let hints = self.buckets.entry(Bucket::of(key)).or_default();
-        let known = within(hints, key..=key);
-        if let Some(same) = hints[known.clone()].iter_mut().find(|known| known.chain == chain) {
-            *same = hint;
-        } else if known.len() == MAX_PLACES {
-            hints[known.start + 1..known.end].rotate_left(1);
-            hints[known.end - 1] = hint;
-        } else {
-            if hints.len() == hints.capacity() {
-                hints.reserve_exact(headroom(hints.len()));
-            }
-            hints.insert(known.end, hint);
-            self.len += 1;
+    /// Returns whether it is new.
+    pub(super) fn insert(&self, hint: Hint) -> bool {
+        let mut buckets = self.buckets.borrow_mut();
+        let hints = buckets.entry(Bucket::of(hint.key)).or_default();
+        let known = of_key(hints, hint.key);
+        if hints[known.clone()].contains(&Packed::of(hint)) {
+            return false;
         }
+        if hints.len() == hints.capacity() {
+            hints.reserve_exact(headroom(hints.len()));
+        }
+        hints.insert(known.end, Packed::of(hint));
+        self.len.update(|len| len + 1);
+        true
     }
 
-    /// About `most` of the hints of some shards' `keys`, from the bucket `first` on, and the bucket that comes next.
-    pub(super) fn page(
-        &self,
-        keys: &RangeInclusive<KeyId>,
-        first: Bucket,
-        most: usize,
-    ) -> (Hints, Option<Bucket>) {
-        let mut page = Hints::new();
+    /// Returns whether it was there.
+    pub(super) fn remove(&self, hint: Hint) -> bool {
+        let before = self.len();
+        self.retain_in(Bucket::of(hint.key), |hints| of_key(hints, hint.key), |known| known != hint);
+        self.len() < before
+    }
+
+    /// About `most` of the hints for the keys in `span`, from the bucket `first` on, and the bucket that comes next.
+    pub(super) fn page(&self, span: (Slot, Slot), first: Bucket, most: usize) -> (Vec<Hint>, Option<Bucket>) {
+        let (buckets, mut page) = (self.buckets.borrow(), Vec::new());
         for bucket in (first.0..1 << BUCKET_BITS).map(Bucket) {
             if page.len() >= most {
                 return (page, Some(bucket));
             }
-            let hints = self.buckets.get(&bucket).map_or(&[][..], Vec::as_slice);
-            page.extend(
-                hints[within(hints, keys.clone())].iter().map(|hint| (hint.key(bucket), hint.place())),
-            );
+            let hints = buckets.get(&bucket).map_or(&[][..], Vec::as_slice);
+            page.extend(hints[in_span(hints, span)].iter().map(|packed| packed.hint(bucket)));
         }
         (page, None)
     }
 
     pub(super) fn len(&self) -> usize {
-        self.len
+        self.len.get()
     }
 
-    pub(super) fn buckets(&self) -> impl Iterator<Item = Bucket> {
-        self.buckets.keys().copied()
-    }
-
-    /// Shows `keep` each hint of `bucket`, and drops those that it declines. A key has only the bits that are kept.
-    pub(super) fn retain_in(&mut self, bucket: Bucket, mut keep: impl FnMut(KeyId, Place) -> bool) {
-        let Some(hints) = self.buckets.get_mut(&bucket) else { return };
-        let before = hints.len();
-        hints.retain(|hint| keep(hint.key(bucket), hint.place()));
-        self.len -= before - hints.len();
-        match hints.len() {
-            0 => drop(self.buckets.remove(&bucket)),
-            len => hints.shrink_to(len + 2 * headroom(len)),
+    /// Shows `keep` each hint for the keys in `span`, and drops those that it declines.
+    pub(super) async fn retain(&self, span: (Slot, Slot), mut keep: impl FnMut(Hint) -> bool) {
+        let (buckets, mut seen) = (Vec::from_iter(self.buckets.borrow().keys().copied()), 0);
+        for bucket in buckets {
+            seen += self.retain_in(bucket, |hints| in_span(hints, span), &mut keep);
+            if seen >= MAX_BATCH {
+                seen = 0;
+                yield_now().await;
+            }
         }
+    }
+
+    /// Returns how many it has looked at.
+    fn retain_in(
+        &self,
+        bucket: Bucket,
+        among: impl FnOnce(&[Packed]) -> Range<usize>,
+        mut keep: impl FnMut(Hint) -> bool,
+    ) -> usize {
+        let mut buckets = self.buckets.borrow_mut();
+        let Some(hints) = buckets.get_mut(&bucket) else { return 0 };
+        let range = among(hints);
+        let dropped = hints.extract_if(range.clone(), |packed| !keep(packed.hint(bucket))).count();
+        self.len.update(|len| len - dropped);
+        match hints.len() {
+            0 => drop(buckets.remove(&bucket)),
+            len if hints.capacity() > len + 2 * headroom(len) => hints.shrink_to(len + headroom(len)),
+            _ => {}
+        }
+        range.len()
     }
 }
 
 impl Bucket {
-    fn of(key: KeyId) -> Self {
-        Self((key.0 % (1 << BUCKET_BITS)) as u16)
+    fn of(key: Fingerprint) -> Self {
+        Self(((key.id().0 & POSITION_MASK) >> UNUSED_BITS) as u16)
     }
 }
 
-impl Hint {
-    fn key_bits(&self) -> u64 {
-        self.key_and_index & !INDEX_MASK
+impl Packed {
+    fn of(Hint { key, place }: Hint) -> Self {
+        let position = u64::from(place.position) & POSITION_MASK;
+        Self { key_and_position: key.id().0 & !POSITION_MASK | position, chain: place.chain }
     }
 
-    fn key(&self, bucket: Bucket) -> KeyId {
-        KeyId(self.key_bits() | u64::from(bucket.0))
+    fn key_bits(&self) -> u64 {
+        self.key_and_position & !POSITION_MASK
     }
 
     fn place(&self) -> Place {
-        Place { chain: self.chain, index: (self.key_and_index & INDEX_MASK) as u32 }
+        Place { chain: self.chain, position: (self.key_and_position & POSITION_MASK) as u32 }
+    }
+
+    fn hint(&self, bucket: Bucket) -> Hint {
+        let key = KeyId(self.key_bits() | u64::from(bucket.0) << UNUSED_BITS);
+        Hint { key: Fingerprint::of(key), place: self.place() }
     }
 }
 
-fn within(hints: &[Hint], keys: RangeInclusive<KeyId>) -> Range<usize> {
-    let start = hints.partition_point(|hint| hint.key_bits() < keys.start().0 & !INDEX_MASK);
-    start..start + hints[start..].iter().take_while(|hint| hint.key_bits() <= keys.end().0).count()
+fn of_key(hints: &[Packed], key: Fingerprint) -> Range<usize> {
+    between(hints, key.id(), key.id())
+}
+
+fn in_span(hints: &[Packed], (first, last): (Slot, Slot)) -> Range<usize> {
+    between(hints, KeyId::in_slot(first, 0), KeyId::in_slot(last, u32::MAX))
+}
+
+fn between(hints: &[Packed], first: KeyId, last: KeyId) -> Range<usize> {
+    let start = hints.partition_point(|hint| hint.key_bits() < first.0 & !POSITION_MASK);
+    start..start + hints[start..].iter().take_while(|hint| hint.key_bits() <= last.0).count()
 }
 
 fn headroom(len: usize) -> usize {
@@ -134,70 +170,64 @@ fn headroom(len: usize) -> usize {
 mod tests {
     use super::*;
 
-    fn key(number: u32) -> KeyId {
-        KeyId(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15))
-    }
+    const SPAN: (Slot, Slot) = (Slot(1 << 30), Slot((1 << 31) - 1));
 
-    fn place(number: u32) -> Place {
-        Place { chain: key(number / 10), index: number }
+    fn hint(number: u32) -> Hint {
+        let id = |number: u32| KeyId(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        Hint { key: Fingerprint::of(id(number)), place: Place { chain: id(number / 10), position: number } }
     }
 
     fn table(len: u32) -> HintTable {
-        let mut table = HintTable::default();
-        (0..len).for_each(|number| table.insert(key(number), place(number)));
+        let table = HintTable::default();
+        assert!((0..len).all(|number| table.insert(hint(number))));
         table
     }
 
-    #[test]
-    fn a_key_has_its_latest_place_in_a_chain_and_takes_under_twenty_bytes() {
-        let mut table = table(150_000);
-        table.insert(key(7), place(9));
-
-        assert_eq!(table.len(), 150_000);
-        assert_eq!(
-            [7, 8, 150_000].map(|number| Vec::from_iter(table.get(key(number)))),
-            [vec![place(9)], vec![place(8)], vec![]]
-        );
-        let bytes: usize = table.buckets.values().map(|hints| hints.capacity() * size_of::<Hint>()).sum();
-        assert!(bytes < 20 * table.len(), "{bytes}");
+    fn is_in_span(hint: &Hint) -> bool {
+        (SPAN.0..=SPAN.1).contains(&hint.key.slot())
     }
 
     #[test]
-    fn a_key_of_many_chains_keeps_its_first_place_and_its_latest() {
-        let mut table = table(20_000);
-        [100, 200, 300, 400].into_iter().for_each(|number| table.insert(key(7), place(number)));
+    fn a_hint_is_kept_once_until_it_is_removed_and_takes_under_twenty_bytes() {
+        let table = table(150_000);
+        assert!(!table.insert(hint(7)) && table.remove(hint(8)) && !table.remove(hint(8)));
 
-        assert_eq!(Vec::from_iter(table.get(key(7))), [400, 300, 7].map(place));
-        assert_eq!(table.len(), 20_002);
+        assert_eq!(table.len(), 149_999);
+        assert_eq!([7, 8].map(|number| table.get(hint(number).key).to_vec()), [vec![hint(7).place], vec![]]);
+        let room: usize = table.buckets.borrow().values().map(Vec::capacity).sum();
+        assert!(room * size_of::<Packed>() < 20 * table.len(), "{room}");
+    }
+
+    #[test]
+    fn a_key_of_many_chains_gives_its_first_place_and_its_latest() {
+        let (table, key) = (table(20_000), hint(7).key);
+        assert!([100, 200, 300, 400].into_iter().all(|number| table.insert(Hint { key, ..hint(number) })));
+        assert_eq!(table.get(key)[..], [400, 300, 7].map(|number| hint(number).place));
+
+        assert!([7, 400].into_iter().all(|number| table.remove(Hint { key, ..hint(number) })));
+        assert_eq!(table.get(key)[..], [300, 200, 100].map(|number| hint(number).place));
     }
 
     #[test]
     fn pages_have_each_hint_of_their_keys_once() {
-        let (table, keys) = (table(20_000), KeyId(1 << 62)..=KeyId((1 << 63) - 1));
-        let (mut next, mut numbers) = (Some(Bucket::default()), Vec::new());
+        let (table, mut next, mut hints) = (table(20_000), Some(Bucket::default()), Vec::new());
         while let Some(first) = next {
             let page;
-            (page, next) = table.page(&keys, first, 1000);
+            (page, next) = table.page(SPAN, first, 1000);
             assert!(page.len() < 1010);
-            numbers.extend(page.into_iter().map(|(_, place)| place.index));
+            hints.extend(page);
         }
 
-        numbers.sort_unstable();
-        assert_eq!(numbers, Vec::from_iter((0..20_000).filter(|number| keys.contains(&key(*number)))));
+        hints.sort_unstable_by_key(|hint| hint.place.position);
+        assert_eq!(hints, Vec::from_iter((0..20_000).map(hint).filter(is_in_span)));
     }
 
-    #[test]
-    fn hints_that_are_passed_on_keep_their_slots_and_are_found_again() {
-        let (mut giver, mut taker) = (table(20_000), HintTable::default());
-        for bucket in Vec::from_iter(giver.buckets()) {
-            giver.retain_in(bucket, |kept, place| {
-                assert_eq!(kept.slot(), key(place.index).slot());
-                taker.insert(kept, place);
-                false
-            });
-        }
+    #[tokio::test]
+    async fn dropping_the_hints_of_a_shard_leaves_all_others() {
+        let table = table(20_000);
 
-        assert!(giver.len() == 0 && giver.buckets.is_empty());
-        assert!((0..20_000).all(|number| taker.get(key(number)).eq([place(number)])));
+        table.retain(SPAN, |_| false).await;
+
+        assert!((0..20_000).map(hint).all(|hint| table.get(hint.key).is_empty() == is_in_span(&hint)));
     }
 }

@@ -1,11 +1,11 @@
 //! Finds the chain of any key that was put, so that a key can be asked for alone or from the middle of a put.
 //!
-//! The index is made of hints, which are neither logged nor replicated. They name chains and not nodes, so a
+//! The index is made of hints, which the `publisher` derives from the directory. They name chains and not nodes, so a
 //! conversation that moves changes none. A wrong one costs a read of the directory, and a lost one a miss.
 //!
-//! The owner of a key's shard keeps its hint, so one lookup tells all about the key. This is the owner's side, and
-//! `announcer` brings the hints here. A node that is asked to take a shard copies its hints first, and the owner sends
-//! it those that come later. After a takeover, the last owner passes them on if it can.
+//! The owner of a key's shard keeps its hints, so one lookup tells all about the key. This is that owner's side. Two
+//! shortcuts only make hints come sooner: a writer *announces* those that cannot wait for the next round, and a node
+//! that is asked to take a shard *copies* its hints first.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,40 +13,49 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
+use futures::future::join_all;
 use smallvec::SmallVec;
-use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, ShardConfig};
+use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, ShardConfig, frame};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::state::{Fingerprint, Hint, Place};
+use tokio::sync::{Mutex, MutexGuard, Notify, mpsc};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep};
 
 use super::hint_table::{Bucket, HintTable};
-use super::message::{Answer, Cursor, Hints, Place, Question};
+use super::ledger::{Ledger, Order};
+use super::message::{Answer, Pair, Parcel, Question, Update};
 use super::peers::Peers;
+use super::shard_map::ShardMap;
 use crate::directory::Directory;
 
-/// The most hints in one message, and about the most that are looked at before other tasks run.
+/// About the most hints in one message, and that are looked at before other tasks run.
 pub(super) const MAX_BATCH: usize = 4096;
-/// A long series of batches rests this long after each, and so leaves the links and the processors to turns.
-const BATCH_PAUSE: Duration = Duration::from_millis(10);
-/// How long a batch is sent again whenever its link breaks. An owner that is silent for longer loses its shards.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// So many deliveries wait to be applied. A further one is dropped, and made up for like any that is lost.
+const MAX_DELIVERIES: usize = 1024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long after its last page a copy is kept up to date. By then the shard has changed hands and every writer knows.
+/// How long after its last page a copy is kept up to date. By then the shard has changed hands and every publisher knows.
 const COPY_LIFETIME: Duration = Duration::from_secs(10);
-
-/// Some chains, by namespace.
-pub(super) type Chains = BTreeMap<Namespace, HashSet<KeyId>>;
+/// How long a put waits for its announcement. An owner that is silent for longer loses its shards.
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// An announced hint is kept for once or twice this long, which outlasts a takeover of its chain's shard.
+const ANNOUNCED_LIFETIME: Duration = Duration::from_secs(3);
 
 /// The hints that this node keeps.
 pub(super) struct KeyIndex {
     directory: Rc<Directory>,
     peers: Rc<Peers>,
-    tables: RefCell<BTreeMap<Namespace, HintTable>>,
+    table: HintTable,
+    /// Held by whoever changes the table. Lookups do not wait for it.
+    ledger: Mutex<Ledger>,
+    inbox: mpsc::Sender<Vec<Parcel>>,
+    /// The newer and the older ones. They are apart from the table, whose checksums count only what was published.
+    announced: RefCell<[HashMap<Fingerprint, Place>; 2]>,
     /// What successors are copying from here, and what this node is copying.
     outgoing: Copies,
     incoming: Copies,
-    /// The chains that have got hints since [`Self::chains`] began, until [`Self::forget`] has ended.
-    renewed: RefCell<Option<HashSet<KeyId>>>,
+    is_untidy: Notify,
 }
 
 /// Ranges of keys whose hints two nodes keep for a while, each with the other node and the end of that time.
@@ -54,43 +63,97 @@ pub(super) struct KeyIndex {
 struct Copies(RefCell<Vec<(RangeInclusive<KeyId>, NodeId, Instant)>>);
 
 impl KeyIndex {
-    pub(super) fn new(directory: Rc<Directory>, peers: Rc<Peers>) -> Rc<Self> {
-        let (tables, outgoing, incoming, renewed) = Default::default();
-        Rc::new(Self { directory, peers, tables, outgoing, incoming, renewed })
+    pub(super) fn start(directory: Rc<Directory>, peers: Rc<Peers>) -> Rc<Self> {
+        let (inbox, parcels) = mpsc::channel(MAX_DELIVERIES);
+        let this = Rc::new(Self {
+            directory,
+            peers,
+            table: HintTable::default(),
+            ledger: Mutex::default(),
+            inbox,
+            announced: RefCell::default(),
+            outgoing: Copies::default(),
+            incoming: Copies::default(),
+            is_untidy: Notify::new(),
+        });
+        spawn_local(this.clone().unpack(parcels));
+        spawn_local(this.clone().tidy());
+        this
     }
 
-    /// Keeps `hints` even for keys that it does not know to be its own, since their sender may know better.
-    pub(super) fn insert(&self, namespace: Namespace, hints: Hints) {
-        for (keys, successor) in self.outgoing.current() {
-            let copied = Hints::from_iter(hints.iter().copied().filter(|(key, _)| keys.contains(key)));
-            if !copied.is_empty() {
-                self.deliver(successor, &namespace, copied);
+    /// Some places of `key`, the latest first.
+    pub(super) fn get(&self, key: KeyId) -> SmallVec<[Place; 1]> {
+        let key = Fingerprint::of(key);
+        let mut places = self.table.get(key);
+        for place in self.announced.borrow().iter().rev().filter_map(|all| all.get(&key)) {
+            if !places.contains(place) {
+                places.insert(0, *place);
             }
         }
-        if let Some(renewed) = &mut *self.renewed.borrow_mut() {
-            renewed.extend(hints.iter().map(|(_, place)| place.chain));
+        places
+    }
+
+    /// How many published hints this node keeps.
+    pub(super) fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub(super) fn shards_changed(&self) {
+        if self.len() > 0 {
+            self.is_untidy.notify_one();
         }
-        let mut tables = self.tables.borrow_mut();
-        let table = tables.entry(namespace).or_default();
-        hints.into_iter().for_each(|(key, place)| table.insert(key, place));
     }
 
-    pub(super) fn get(&self, namespace: &Namespace, key: KeyId) -> SmallVec<[Place; 1]> {
-        self.tables.borrow().get(namespace).into_iter().flat_map(|table| table.get(key)).collect()
+    pub(super) fn receive(&self, parcels: Vec<Parcel>) {
+        drop(self.inbox.try_send(parcels));
     }
 
-    /// Takes the hints of `shard` from its owner, which goes on sending new ones for a while.
+    /// Announces the first keys of a put's later chunks. Only its first chunk has a link, and a host may have that one
+    /// through another chain.
+    pub(super) fn announce_chunks(&self, namespace: &Namespace, first: Place, chunks: &[Chunk]) {
+        let hints = hints_of(namespace, first, chunks).skip(1).filter_map(|mut hints| hints.next());
+        for (owner, hints) in self.by_owner(hints) {
+            self.peers.tell(owner, Question::Announce(hints));
+        }
+    }
+
+    /// Returns once the owners have all the hints of a put, or that takes too long. It costs a message for each owner.
+    pub(super) async fn announce_keys(
+        &self,
+        namespace: &Namespace,
+        first: Place,
+        chunks: &[Chunk],
+        deadline: Instant,
+    ) {
+        let by_owner = self.by_owner(hints_of(namespace, first, chunks).flatten());
+        let limit = ANNOUNCE_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 2);
+        let batches =
+            by_owner.iter().flat_map(|(owner, all)| all.chunks(MAX_BATCH).map(move |it| (*owner, it)));
+        join_all(
+            batches.map(|(owner, hints)| self.peers.ask(owner, Question::Announce(hints.to_vec()), limit)),
+        )
+        .await;
+    }
+
+    /// The owner's side of an announcement.
+    pub(super) fn take_announced(&self, hints: &[Hint]) {
+        self.pass_on(hints, |hint| Some(hint.key), Question::Announce);
+        self.announced.borrow_mut()[0].extend(hints.iter().map(|hint| (hint.key, hint.place)));
+        self.is_untidy.notify_one();
+    }
+
+    /// Takes the hints of `shard` from its owner, which goes on sending changes for a while.
     pub(super) async fn copy(&self, shard: &ShardConfig) -> Result<()> {
         if shard.owner == self.peers.me() {
             return Ok(());
         }
-        let (keys, mut cursor) = (KeyId::all_in(shard), None);
+        let (keys, mut next) = (KeyId::all_in(shard), Some(Bucket::default()));
         // Otherwise the hints of a shard that comes back would go round in a circle.
         self.outgoing.end(&keys);
-        loop {
+        while let Some(first) = next {
             self.incoming.renew(&keys, shard.owner);
-            let question = Question::CopyHints(keys.clone(), cursor);
-            let Ok(Answer::Page(page, next)) = self.peers.ask(shard.owner, question, PAGE_TIMEOUT).await
+            let question = Question::CopyHints(keys.clone(), first);
+            let Ok(Answer::Page(page, rest)) = self.peers.ask(shard.owner, question, PAGE_TIMEOUT).await
             else {
                 self.incoming.end(&keys);
                 return Err(Error::Unavailable(format!(
@@ -98,136 +161,123 @@ impl KeyIndex {
                     shard.shard
                 )));
             };
-            page.into_iter().for_each(|(namespace, hints)| self.insert(namespace, hints));
-            cursor = next;
-            if cursor.is_none() {
-                return Ok(());
-            }
+            self.take_copied(page.into_iter().map(Update::Add).collect()).await;
+            next = rest;
         }
+        Ok(())
     }
 
     /// The owner's side of [`Self::copy`].
-    pub(super) fn page(
-        &self,
-        successor: NodeId,
-        keys: &RangeInclusive<KeyId>,
-        cursor: Option<Cursor>,
-    ) -> Answer {
+    pub(super) fn page(&self, successor: NodeId, keys: &RangeInclusive<KeyId>, first: Bucket) -> Answer {
         self.outgoing.renew(keys, successor);
-        let tables = self.tables.borrow();
-        let mut rest =
-            tables.iter().filter(|(name, _)| cursor.as_ref().is_none_or(|(first, _)| *name >= first));
-        let Some((namespace, table)) = rest.next() else { return Answer::Page(None, None) };
-        let first = cursor.as_ref().filter(|(name, _)| name == namespace).map(|(_, bucket)| *bucket);
-        let (hints, next) = table.page(keys, first.unwrap_or_default(), MAX_BATCH);
-        let next = next.map(|bucket| (namespace.clone(), bucket));
-        let next = next.or_else(|| Some((rest.next()?.0.clone(), Bucket::default())));
-        Answer::Page(Some((namespace.clone(), hints)), next)
-    }
-
-    /// Whether this node has just copied the hints of `shard`.
-    pub(super) fn has_copied(&self, shard: &ShardConfig) -> bool {
-        self.incoming.current().iter().any(|(keys, _)| *keys == KeyId::all_in(shard))
-    }
-
-    /// How many hints this node keeps.
-    pub(super) fn len(&self) -> usize {
-        self.tables.borrow().values().map(HintTable::len).sum()
-    }
-
-    /// The chains that the hints here name.
-    pub(super) async fn chains(&self) -> Chains {
-        self.renewed.replace(Some(HashSet::default()));
-        let mut all = Chains::new();
-        for namespace in self.namespaces() {
-            let chains = all.entry(namespace.clone()).or_default();
-            let note = |_, place: Place| {
-                chains.insert(place.chain);
-                true
-            };
-            self.retain(&namespace, note).await;
+        if first == Bucket::default() {
+            let announced = self.announced.borrow();
+            let hints =
+                Vec::from_iter(announced.iter().rev().flatten().map(|(&key, &place)| Hint { key, place }));
+            self.pass_on(
+                &hints,
+                |hint| Some(hint.key).filter(|key| keys.contains(&key.id())),
+                Question::Announce,
+            );
         }
-        all
+        let (hints, next) = self.table.page((keys.start().slot(), keys.end().slot()), first, MAX_BATCH);
+        Answer::Page(hints, next)
     }
 
-    /// Drops the hints that name these chains, except those that may have been created again since.
-    pub(super) async fn forget(&self, ended: &Chains) {
-        let is_renewed = |chain| self.renewed.borrow().as_ref().is_some_and(|all| all.contains(&chain));
-        for (namespace, ended) in ended {
-            self.retain(namespace, |_, place| !ended.contains(&place.chain) || is_renewed(place.chain)).await;
-        }
-        self.renewed.take();
+    pub(super) async fn take_copied(&self, updates: Vec<Update>) {
+        self.apply(&mut *self.lock().await, updates).await;
     }
 
-    /// Passes on the hints of shards that other nodes own.
-    pub(super) async fn hand_over(&self) {
-        let me = self.peers.me();
-        let own = Vec::from_iter(
-            self.directory.machine().topology().shards().filter(|shard| shard.owner == me).map(KeyId::all_in),
-        );
-        for namespace in self.namespaces() {
-            let mut foreign = BTreeMap::<_, Hints>::new();
-            let stays = |key: KeyId, place| {
-                let owner = || self.owner_of(key).filter(|owner| *owner != me && !self.incoming.covers(key));
-                let other = if own.iter().any(|keys| keys.contains(&key)) { None } else { owner() };
-                other.map(|owner| foreign.entry(owner).or_default().push((key, place))).is_none()
-            };
-            self.retain(&namespace, stays).await;
-            self.deliver_slowly(&namespace, foreign).await;
-        }
-    }
-
-    /// Sorts `hints` by the nodes that are to keep them.
-    pub(super) fn address(
-        &self,
-        hints: impl Iterator<Item = (KeyId, Place)>,
-        to: &mut BTreeMap<NodeId, Hints>,
-    ) {
-        for (key, place) in hints {
-            self.owner_of(key).into_iter().for_each(|owner| to.entry(owner).or_default().push((key, place)));
-        }
-    }
-
-    /// Sends `hints` to `owner`, and again if the link breaks before they have arrived.
-    pub(super) fn deliver(&self, owner: NodeId, namespace: &Namespace, hints: Hints) {
-        let (peers, question) = (self.peers.clone(), Question::Index(namespace.clone(), hints));
-        spawn_local(async move { peers.ask(owner, question, DELIVERY_TIMEOUT).await });
-    }
-
-    pub(super) async fn deliver_slowly(&self, namespace: &Namespace, by_owner: BTreeMap<NodeId, Hints>) {
-        for (owner, hints) in by_owner {
-            for batch in hints.chunks(MAX_BATCH) {
-                self.deliver(owner, namespace, batch.to_vec());
-                sleep(BATCH_PAUSE).await;
+    async fn unpack(self: Rc<Self>, mut inbox: mpsc::Receiver<Vec<Parcel>>) {
+        while let Some(parcels) = inbox.recv().await {
+            let mut ledger = self.lock().await;
+            for parcel in parcels {
+                let body = parcel.updates.get(frame::HEADER_BYTES..);
+                let Some(Ok(updates)) = body.map(frame::decode) else { continue };
+                match ledger.note(&parcel) {
+                    Order::Next => {}
+                    Order::AfterGap => self.peers.tell(parcel.from, Question::Missed(self.peers.me())),
+                    Order::Outdated => continue,
+                }
+                let differing = self.apply(&mut ledger, updates).await;
+                if !differing.is_empty() {
+                    self.peers.tell(parcel.from, Question::Restate(parcel.number, differing));
+                }
             }
-        }
-    }
-
-    pub(super) fn owner_of(&self, key: KeyId) -> Option<NodeId> {
-        self.directory.machine().topology().shard_at(key.slot()).map(|shard| shard.owner)
-    }
-
-    async fn retain(&self, namespace: &Namespace, mut keep: impl FnMut(KeyId, Place) -> bool) {
-        let buckets =
-            Vec::from_iter(self.tables.borrow().get(namespace).into_iter().flat_map(HintTable::buckets));
-        let mut seen = 0;
-        for bucket in buckets {
-            if let Some(table) = self.tables.borrow_mut().get_mut(namespace) {
-                table.retain_in(bucket, |key, place| {
-                    seen += 1;
-                    keep(key, place)
-                });
-            }
-            if seen >= MAX_BATCH {
-                seen = 0;
+            drop(ledger);
+            if !inbox.is_empty() {
                 yield_now().await;
             }
         }
-        self.tables.borrow_mut().retain(|_, table| table.len() > 0);
     }
 
-    fn namespaces(&self) -> Vec<Namespace> {
-        self.tables.borrow().keys().cloned().collect()
+    /// Returns the pairs whose checksums differ.
+    async fn apply(&self, ledger: &mut Ledger, updates: Vec<Update>) -> Vec<Pair> {
+        let key = |update: &Update| match update {
+            Update::Add(hint) | Update::Remove(hint) | Update::Restate(hint) => Some(hint.key),
+            Update::Check(_) => None,
+        };
+        let mut differing = Vec::new();
+        for (count, batch) in updates.chunks(MAX_BATCH).enumerate() {
+            if count > 0 {
+                yield_now().await;
+            }
+            for update in batch {
+                differing.extend(ledger.apply(&self.table, self.peers.me(), update).await);
+            }
+        }
+        // Last, so that a successor which has begun to copy meanwhile misses none.
+        self.pass_on(&updates, key, Question::Copied);
+        self.is_untidy.notify_one();
+        differing
+    }
+
+    async fn lock(&self) -> MutexGuard<'_, Ledger> {
+        let mut ledger = self.ledger.lock().await;
+        ledger.follow(&self.table, ShardMap::of(&self.directory)).await;
+        ledger
+    }
+
+    /// Drops old announcements, and the hints of shards that have gone elsewhere.
+    async fn tidy(self: Rc<Self>) {
+        loop {
+            self.is_untidy.notified().await;
+            sleep(ANNOUNCED_LIFETIME).await;
+            let [newer, _] = self.announced.take();
+            let has_announced = !newer.is_empty();
+            self.announced.borrow_mut()[1] = newer;
+            let is_coming = |first| self.incoming.covers(KeyId::in_slot(first, 0));
+            if self.lock().await.drop_foreign(&self.table, self.peers.me(), is_coming).await || has_announced
+            {
+                self.is_untidy.notify_one();
+            }
+        }
+    }
+
+    /// Tells each successor those of `items` whose keys it is copying.
+    fn pass_on<T: Clone>(
+        &self,
+        items: &[T],
+        key: impl Fn(&T) -> Option<Fingerprint>,
+        wrap: fn(Vec<T>) -> Question,
+    ) {
+        for (keys, successor) in self.outgoing.current() {
+            let is_copied = |item: &&T| key(item).is_some_and(|key| keys.contains(&key.id()));
+            let copied = Vec::from_iter(items.iter().filter(is_copied).cloned());
+            if !copied.is_empty() {
+                self.peers.tell(successor, wrap(copied));
+            }
+        }
+    }
+
+    fn by_owner(&self, hints: impl Iterator<Item = Hint>) -> BTreeMap<NodeId, Vec<Hint>> {
+        let (machine, mut by_owner) = (self.directory.machine(), BTreeMap::<_, Vec<_>>::new());
+        for hint in hints {
+            if let Some(shard) = machine.topology().shard_at(hint.key.slot()) {
+                by_owner.entry(shard.owner).or_default().push(hint);
+            }
+        }
+        by_owner
     }
 }
 
@@ -251,4 +301,21 @@ impl Copies {
     fn covers(&self, key: KeyId) -> bool {
         self.0.borrow().iter().any(|(keys, _, until)| keys.contains(&key) && Instant::now() < *until)
     }
+}
+
+/// The hints of each of `chunks`, which stand in a row from `first` on.
+fn hints_of(
+    namespace: &Namespace,
+    first: Place,
+    chunks: &[Chunk],
+) -> impl Iterator<Item = impl Iterator<Item = Hint>> {
+    let mut end = first.position;
+    chunks.iter().map(move |chunk| {
+        let start = end;
+        end += chunk.len() as u32;
+        (start..).zip(chunk.keys_from(0)).map(move |(position, key)| Hint {
+            key: Fingerprint::of(KeyId::of(namespace, key)),
+            place: Place { position, ..first },
+        })
+    })
 }

@@ -102,7 +102,7 @@ impl Prefixes {
         let chain = machine.state_of(shard)?.chain_of(namespace, key);
         let is_current = shard.owner == self.peers.me() && machine.state_at(key.slot()).is_some();
         let (nodes, is_crowded) = self.prefix_index.borrow().get(key);
-        Some(Listing { chain, places: self.key_index.get(namespace, key), nodes, is_crowded, is_current })
+        Some(Listing { chain, places: self.key_index.get(key), nodes, is_crowded, is_current })
     }
 }
 

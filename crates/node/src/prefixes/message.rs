@@ -2,10 +2,12 @@
 
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkId, KeyId, Name, Namespace, NodeId, SessionId};
+use tensorkeel_core::{ChunkId, KeyId, Name, Namespace, NodeId, Slot};
+use tensorkeel_protocol::state::{Hint, Place};
 
 use super::hint_table::Bucket;
 
@@ -14,14 +16,20 @@ use super::hint_table::Bucket;
 pub(super) enum Question {
     /// To a member of these keys' shards: what do you list?
     LookUp(Namespace, Vec<KeyId>),
-    /// To the owner of these keys: they are here.
-    Index(Namespace, Hints),
-    /// To a forwarder: tell their owners so.
-    Forward(Namespace, Hints),
-    /// To the owner of these keys, from its successor: give me their hints from here on, and all that come later.
-    CopyHints(RangeInclusive<KeyId>, Option<Cursor>),
-    /// From the new owner of these keys: their hints are lost.
-    HintsLost(Vec<RangeInclusive<KeyId>>),
+    /// To a forwarder: pass each on to its node.
+    Forward(Vec<(NodeId, Parcel)>),
+    /// To the owner of their keys.
+    Deliver(Vec<Parcel>),
+    /// To a publisher: this node may have missed a parcel.
+    Missed(NodeId),
+    /// To a publisher: in the parcel with this number, the checksums of these pairs differed. State all of their hints again.
+    Restate(u64, Vec<Pair>),
+    /// To the owner of these keys, from their writer: they must be found before they have been published.
+    Announce(Vec<Hint>),
+    /// To the owner of these keys, from its successor: give me their hints from here on, and all changes that come later.
+    CopyHints(RangeInclusive<KeyId>, Bucket),
+    /// Those changes.
+    Copied(Vec<Update>),
     /// To the owner of these keys in this epoch: each has become an index entry here, or has ceased to be one.
     IndexEntries { epoch: u64, keys: Vec<(KeyId, bool)> },
     /// From an owner: a lookup of these index entries may not lead to you.
@@ -32,8 +40,6 @@ pub(super) enum Question {
     Match(Query),
     /// Its answer shows that all that was sent before it has arrived.
     Ping,
-    /// To the new owner of these chains, from the last: say the hints of their keys on disk again.
-    ChainsUnread(RangeInclusive<KeyId>),
     /// To the owner of a crowded index entry: which are all of its nodes?
     Crowd(KeyId),
     /// As `Match`, but first ask the drives which of their blocks they still have, from this position on.
@@ -46,8 +52,8 @@ pub(super) enum Answer {
     /// `None` for a key whose shard the node does not keep.
     Listings(Vec<Option<Listing>>),
     Matches(Vec<Match>),
-    /// Some hints, if there were any left, and where the next begin.
-    Page(Option<(Namespace, Hints)>, Option<Cursor>),
+    /// Some hints, and where the next begin.
+    Page(Vec<Hint>, Option<Bucket>),
     Noted,
     /// The earliest first.
     Crowd(Vec<NodeId>),
@@ -68,23 +74,42 @@ pub(super) struct Listing {
     pub(super) is_current: bool,
 }
 
-/// A position among all of an owner's hints.
-pub(super) type Cursor = (Namespace, Bucket);
-
-/// Keys that were put, and where each is.
-pub(super) type Hints = Vec<(KeyId, Place)>;
-
-/// A chunk of a chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Place {
-    pub(super) chain: KeyId,
-    pub(super) index: u32,
+/// What one publisher has for one owner of keys.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Parcel {
+    pub(super) from: NodeId,
+    /// Rises with each, so that one which comes late or twice is dropped.
+    pub(super) number: u64,
+    /// That of its last parcel for the same node, or zero.
+    pub(super) previous: u64,
+    /// One frame of [`Update`]s. A forwarder handles a large part of all hints, so it must not have to decode them.
+    pub(super) updates: Bytes,
 }
 
-impl Place {
-    pub(super) fn of(chain: &SessionId, index: usize) -> Self {
-        Self { chain: chain.as_chain().expect("only chains are indexed"), index: index as u32 }
-    }
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) enum Update {
+    Add(Hint),
+    Remove(Hint),
+    /// One of all the hints of a pair. Their checksum follows.
+    Restate(Hint),
+    Check(Box<Checksum>),
+}
+
+/// The hints that lead from the keys of one shard to the chains of another. Each is given by its first and last slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Pair {
+    pub(super) chains: (Slot, Slot),
+    pub(super) keys: (Slot, Slot),
+}
+
+/// What the digests of a pair's hints add up to, after the updates that were sent before it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Checksum {
+    pub(super) pair: Pair,
+    /// That of the chains' shard, so that a deposed owner is not believed.
+    pub(super) epoch: u64,
+    pub(super) sum: u64,
+    pub(super) ends_restatement: bool,
 }
 
 /// A session that begins with the first `blocks` blocks of a query.

@@ -2,21 +2,21 @@
 //!
 //! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
 //! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
-//! on. The `announcer` and `disk_keys` fill that index, and `sweep` removes links and hints once their chains have ended.
+//! on. The `publisher` derives that index from the directory, to which the `describer` gives the keys that no put has.
+//! `sweep` removes links once their chains have ended.
 //! `heirs` keeps a chain from serving what it has inherited, once that has been replaced. `relinking` makes up for a lost shard.
 //!
 //! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
 //! their keys, and `matching` on the node that looks. For those on disk, `manifests` has the keys, and `orphans` stands in for a dead home.
 
-mod announcer;
-mod disk_keys;
+mod describer;
 mod follow;
 mod forwarding;
 mod heirs;
 mod hint_table;
 mod index_entries;
 mod key_index;
-mod key_ranges;
+mod ledger;
 mod lookup;
 mod manifests;
 mod matching;
@@ -24,19 +24,19 @@ mod message;
 mod orphans;
 mod peers;
 mod prefix_index;
+mod publisher;
 mod put;
 mod recent;
 mod relinking;
 mod search;
+mod shard_map;
 mod stale;
 mod sweep;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use announcer::Announcer;
-use disk_keys::DiskKeys;
+use describer::Describer;
 use forwarding::Forwarding;
 use index_entries::IndexEntries;
 use key_index::KeyIndex;
@@ -46,6 +46,7 @@ use message::{Answer, Question};
 use orphans::Orphans;
 use peers::Peers;
 use prefix_index::PrefixIndex;
+use publisher::Publisher;
 use recent::{RecentRanks, RecentResolves};
 use relinking::Generations;
 pub(crate) use stale::StaleReads;
@@ -70,8 +71,8 @@ pub(crate) struct Prefixes {
     spares: Rc<Spares>,
     peers: Rc<Peers>,
     key_index: Rc<KeyIndex>,
-    announcer: Rc<Announcer>,
-    disk_keys: Rc<DiskKeys>,
+    describer: Rc<Describer>,
+    publisher: Rc<Publisher>,
     forwarding: Rc<Forwarding>,
     recent: RefCell<RecentResolves>,
     ranks: RefCell<RecentRanks>,
@@ -87,8 +88,6 @@ pub(crate) struct Prefixes {
     lookups: Cell<u64>,
     generations: Generations,
     has_lost_shard: Notify,
-    /// The members that did not seem dead at the last look.
-    living: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Prefixes {
@@ -100,24 +99,11 @@ impl Prefixes {
         spares: Rc<Spares>,
     ) -> Rc<Self> {
         let peers = Peers::new(links.clone());
-        let key_index = KeyIndex::new(directory.clone(), peers.clone());
-        let forwarding = Forwarding::new(directory.clone(), key_index.clone(), peers.clone());
-        let announcer = Announcer::new(
-            directory.clone(),
-            key_index.clone(),
-            sessions.clone(),
-            peers.clone(),
-            forwarding.clone(),
-        );
-        let disk_keys = DiskKeys::new(
-            directory.clone(),
-            store.clone(),
-            key_index.clone(),
-            peers.clone(),
-            forwarding.clone(),
-        );
-        spawn_local(announcer.clone().announce_inherited(store.memory().clone()));
-        spawn_local(sweep::sweep(directory.clone(), key_index.clone(), sessions.standings.clone()));
+        let key_index = KeyIndex::start(directory.clone(), peers.clone());
+        let forwarding = Forwarding::new(peers.clone());
+        let publisher = Publisher::start(directory.clone(), peers.clone());
+        let describer = Describer::start(directory.clone(), store.clone(), sessions.clone());
+        spawn_local(sweep::sweep(directory.clone(), sessions.standings.clone()));
         let manifests = Rc::new(Manifests::default());
         let index_entries = IndexEntries::new(directory.clone(), peers.clone(), manifests.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();
@@ -129,8 +115,8 @@ impl Prefixes {
             spares,
             peers,
             key_index,
-            announcer,
-            disk_keys,
+            describer,
+            publisher,
             forwarding,
             recent,
             ranks: RefCell::default(),
@@ -144,7 +130,6 @@ impl Prefixes {
             lookups,
             generations,
             has_lost_shard: Notify::new(),
-            living: RefCell::default(),
         });
 
         spawn_local(this.clone().check_new_heirs());
@@ -156,28 +141,11 @@ impl Prefixes {
         let prefixes = this.clone();
         this.peers.serve(move |from, question| prefixes.clone().answer(from, question));
         let prefixes = this.clone();
-        this.sessions.watch(move |session, copy| {
-            // The chain's writer may fall silent with hints unsent.
-            if session.as_chain().is_some() {
-                prefixes.directory.is_silence_wanted.set(true);
-            }
-            prefixes.index(session, copy)
-        });
+        this.sessions.watch(move |session, copy| prefixes.index(session, copy));
         let prefixes = this.clone();
         this.directory.listen(move |news| prefixes.hear(news));
-        let (prefixes, watched, pulses) =
-            (this.clone(), Rc::downgrade(&links), RefCell::new(BTreeMap::new()));
-        links.on_down(move |peer, _| {
-            prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer);
-            // Pings take seconds to miss one that owns no shard. A dial that fails again is no news.
-            let pulse = watched.upgrade().map_or(0, |links| links.pulse(peer));
-            if pulses.borrow_mut().insert(peer.key, (peer, pulse)) != Some((peer, pulse))
-                && !prefixes.directory.machine().topology().is_owner(peer)
-            {
-                prefixes.announcer.doubt(peer);
-            }
-        });
-        this.look_for_deaths();
+        let prefixes = this.clone();
+        links.on_down(move |peer, _| prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer));
         this
     }
 
@@ -240,28 +208,18 @@ impl Prefixes {
         self.sessions.look_at(session, |copy| self.index(session, copy));
     }
 
-    /// No takeover tells of the death of a member that owns no shard.
-    fn look_for_deaths(&self) {
-        let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
-        let living = members.into_iter().filter(|it| !self.directory.seems_dead(*it)).collect();
-        for &gone in self.living.replace(living).difference(&self.living.borrow()) {
-            self.announcer.doubt(gone);
-            self.disk_keys.doubt(gone);
-        }
-    }
-
     fn hear(self: &Rc<Self>, news: &News) {
-        if matches!(news, News::Members | News::Silence) {
-            self.look_for_deaths();
-        }
         match news {
             News::Recheck(shard) => {
                 if shard.owner != self.peers.me() {
                     self.prefix_index.borrow_mut().forget_shard(shard);
                 }
                 self.index_entries.announce_again(shard);
-                self.announcer.recheck(shard);
-                self.disk_keys.recheck(shard);
+                self.publisher.recheck(shard);
+                self.key_index.shards_changed();
+                if shard.owner == self.peers.me() {
+                    self.describer.may_import.notify_one();
+                }
                 if shard.owner == self.peers.me() || !self.orphans.is_empty() {
                     self.orphans.may_have_changed.notify_one();
                 }
@@ -270,8 +228,7 @@ impl Prefixes {
                 }
             }
             News::Members => {
-                self.forwarding.flush_if_draining();
-                self.disk_keys.members_changed();
+                self.describer.may_import.notify_one();
                 self.orphans.may_have_changed.notify_one();
                 let directory = self.directory.machine();
                 self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
@@ -304,10 +261,13 @@ impl Prefixes {
                 self.lookups.update(|lookups| lookups + 1);
                 return Answer::Listings(keys.into_iter().map(|key| self.listing(&namespace, key)).collect());
             }
-            Question::Index(namespace, hints) => self.key_index.insert(namespace, hints),
-            Question::Forward(namespace, hints) => self.forwarding.forward(namespace, hints),
-            Question::CopyHints(keys, cursor) => return self.key_index.page(from, &keys, cursor),
-            Question::HintsLost(keys) => self.disk_keys.lost(keys),
+            Question::Forward(parcels) => self.forwarding.forward(parcels),
+            Question::Deliver(parcels) => self.key_index.receive(parcels),
+            Question::Missed(node) => self.publisher.check_soon(node),
+            Question::Restate(parcel, pairs) => self.publisher.restate_soon(parcel, pairs),
+            Question::Announce(hints) => self.key_index.take_announced(&hints),
+            Question::CopyHints(keys, first) => return self.key_index.page(from, &keys, first),
+            Question::Copied(updates) => Box::pin(self.key_index.take_copied(updates)).await,
             Question::Inherited(chunks) => self.store.memory().note_duplicates(&chunks),
             Question::Match(query) => return Answer::Matches(Box::pin(self.matches_for_peer(&query)).await),
             Question::IndexEntries { epoch, keys } => self.take_index_entries(from, epoch, keys),
@@ -321,7 +281,6 @@ impl Prefixes {
                 return Answer::Matches(Box::pin(self.readable_matches(&query, from)).await);
             }
             Question::Ping => {}
-            Question::ChainsUnread(chains) => self.disk_keys.take_over(chains),
         }
         Answer::Noted
     }

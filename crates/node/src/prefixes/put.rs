@@ -16,7 +16,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
-use tensorkeel_protocol::state::{Anchor, Command, PutFor, Verdict};
+use tensorkeel_protocol::state::{Anchor, Command, Place, PutFor, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
@@ -231,7 +231,7 @@ impl Prefixes {
         let generation =
             self.directory.machine().topology().shard_at(key.slot()).map(|it| it.token.generation);
         let claimed_in = NonZeroU32::new(generation.unwrap_or(1));
-        let (mut displaced, mut fences) = (Vec::new(), 0);
+        let mut fences = 0;
         // An append drops the chunks that follow a rival, unless they are here.
         let mut _recovered;
         let mut _in_use;
@@ -242,7 +242,10 @@ impl Prefixes {
             }
             let reply = match step {
                 PutStep::Stored(head) => {
-                    let index = self.note_stored(&chain(head), &before, new, &displaced);
+                    let place = self
+                        .note_stored(&chain(head), &before, new)
+                        .map(|position| Place { chain: head, position });
+                    place.into_iter().for_each(|place| self.key_index.announce_chunks(namespace, place, new));
                     if let Some(home) = home.filter(|_| head == key) {
                         self.peers
                             .tell(home, Question::Inherited(before.iter().map(|chunk| chunk.id).collect()));
@@ -251,8 +254,8 @@ impl Prefixes {
                         Box::pin(sessions.attach(&chain(head), to, deadline)).await;
                     }
                     // What it follows is not here, and may reach into it. A search then passes its link without a lookup.
-                    if let Some(index) = index.filter(|_| piece.after.is_some() && origin.is_none()) {
-                        Box::pin(self.announcer.announce_at_once(&chain(head), index, new, deadline)).await;
+                    if let Some(place) = place.filter(|_| piece.after.is_some() && origin.is_none()) {
+                        Box::pin(self.key_index.announce_keys(namespace, place, new, deadline)).await;
                     }
                     return Ok(None);
                 }
@@ -298,11 +301,10 @@ impl Prefixes {
                 }
                 PutStep::Append(head, epoch) => {
                     sessions.share(&chain(head), piece.put_for.cloned(), deadline).await?;
-                    let outcome = sessions
+                    let has_landed = sessions
                         .extend_chain(&chain(head), epoch, &putting, new, claimed_in, deadline)
                         .await?;
-                    step = putting.appended(outcome.is_some());
-                    displaced = outcome.unwrap_or_default();
+                    step = putting.appended(has_landed);
                     continue;
                 }
                 PutStep::Probe(head) | PutStep::Recover(head, _) => {
@@ -395,20 +397,11 @@ impl Prefixes {
         blocks.iter().map_while(|block| winners.get(&block.key).copied()).collect()
     }
 
-    /// Returns the index of the first of `new` in `chain`.
-    fn note_stored(
-        &self,
-        chain: &SessionId,
-        before: &[ChunkRef],
-        new: &[Chunk],
-        displaced: &[Chunk],
-    ) -> Option<usize> {
-        let index = self.sessions.note_put(chain, before, new);
-        if let Some(index) = index {
-            self.announcer.announce(chain, index, &[new, displaced].concat());
-        }
+    /// Returns the position of the first of `new` in `chain`.
+    fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<u32> {
+        let position = self.sessions.note_put(chain, before, new);
         self.spares.appended(chain, new.iter().map(|chunk| u64::from(chunk.bytes())).sum());
-        index
+        position
     }
 
     /// The blocks of `chunks` in `range`. A chunk that lies there only in part is copied.

@@ -14,6 +14,7 @@ use tensorkeel_protocol::state::{Anchor, Command, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
+use super::chains::keys_of;
 use super::holdings::is_resident;
 use crate::engines::{Engine, FateReport};
 use crate::session_lock::SessionLock;
@@ -101,7 +102,10 @@ impl Sessions {
         let len = loop {
             let reply;
             let op = appending.op(listing.clone());
-            let command = Command::Session(session.clone(), op.clone());
+            let command = match session.as_chain() {
+                Some(_) => Command::Keyed(session.clone(), op.clone(), keys_of(&session.namespace, chunks)),
+                None => Command::Session(session.clone(), op.clone()),
+            };
             (reply, lock) =
                 self.commit_as(lock, command, op, chunks.to_vec(), report.clone(), deadline).await?;
             if let Some(moving) = reply.session.as_ref().and_then(|record| record.moving) {

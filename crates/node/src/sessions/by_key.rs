@@ -115,7 +115,7 @@ impl<'a> LocalCopy<'a> {
     }
 
     /// Which chunk has the block at `position`, and where in it.
-    fn locate(self, mut position: u32) -> Option<(usize, u32)> {
+    pub(crate) fn locate(self, mut position: u32) -> Option<(usize, u32)> {
         let chunk =
             self.0.chunks().iter().position(|held| {
                 position.checked_sub(held.chunk.blocks).map(|rest| position = rest).is_none()

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use tensorkeel_core::{ChunkId, ChunkRef, Error, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyId, Namespace, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
-use tensorkeel_protocol::state::{Branching, Command, Origin, PutFor, Reply, SessionOp, Verdict};
+use tensorkeel_protocol::state::{
+    Branching, ChunkKeys, Command, Fingerprint, Origin, PutFor, Reply, SessionOp, Verdict,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
@@ -127,9 +129,10 @@ impl Sessions {
             Some(session) => SessionOp::CreateAttached(chunks.clone(), session),
             None => SessionOp::Create(chunks.clone()),
         };
+        let keys = keys_of(&chain.namespace, new);
         let command = match branching {
-            Some(branching) => Command::Branch(chain.clone(), chunks, branching),
-            None => Command::Session(chain.clone(), op.clone()),
+            Some(branching) => Command::Branch(chain.clone(), chunks, branching, keys),
+            None => Command::Keyed(chain.clone(), op.clone(), keys),
         };
         let reply = self.commit_as(lock, command, op, new.to_vec(), None, deadline).await?.0;
         if reply.verdict == Verdict::Applied {
@@ -233,7 +236,7 @@ impl Sessions {
         }
     }
 
-    /// Appends `new` where `putting` says. If that has landed, returns the chunks that it has displaced and kept.
+    /// Appends `new` where `putting` says. Returns whether that has landed.
     pub(crate) async fn extend_chain(
         self: &Rc<Self>,
         chain: &SessionId,
@@ -242,7 +245,7 @@ impl Sessions {
         new: &[Chunk],
         claimed_in: Option<NonZeroU32>,
         deadline: Instant,
-    ) -> Result<Option<Vec<Chunk>>> {
+    ) -> Result<bool> {
         let lock = self.lock(chain, deadline).await?;
         let place = self.holdings.with_copy(chain, |copy| {
             // A chunk that was listed under false versions has no bytes, even if their true chunk is resident.
@@ -253,7 +256,7 @@ impl Sessions {
             let kept = kept.into_iter().filter_map(|held| Some((resident(held)?, held.chunk.claimed_in)));
             Some((copy.handle(), at, Vec::from_iter(kept)))
         });
-        let Some((handle, at, mut kept)) = place.flatten() else { return Ok(None) };
+        let Some((handle, at, mut kept)) = place.flatten() else { return Ok(false) };
         kept.retain(|(kept, _)| new.iter().all(|chunk| chunk.id() != kept.id()));
         let mut claims = vec![None; new.len()];
         claims[0] = claimed_in;
@@ -262,19 +265,17 @@ impl Sessions {
         let chunks = [new, &kept].concat();
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
-        Ok(self
-            .drive_append(lock, appending, &chunks, 0, &claims, || false, None, deadline)
-            .await?
-            .ok()
-            .map(|_| kept))
+        Ok(self.drive_append(lock, appending, &chunks, 0, &claims, || false, None, deadline).await?.is_ok())
     }
 
-    /// A put has stored `new` in `chain`, after the chunks `before`. Returns the index of its first chunk there.
-    pub(crate) fn note_put(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<usize> {
+    /// A put has stored `new` in `chain`, after the chunks `before`. Returns the position of its first block there.
+    pub(crate) fn note_put(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<u32> {
         let used: HashSet<_> = before.iter().map(|chunk| chunk.id).chain(new.iter().map(Chunk::id)).collect();
         self.holdings.touch(chain, |_, chunk| used.contains(&chunk.id));
-        self.holdings
-            .with_copy(chain, |copy| copy.chunks().iter().rposition(|held| held.chunk.id == new[0].id()))?
+        self.holdings.with_copy(chain, |copy| {
+            let index = copy.chunks().iter().rposition(|held| held.chunk.id == new[0].id())?;
+            Some(copy.chunks()[..index].iter().map(|held| held.chunk.blocks).sum())
+        })?
     }
 
     /// The chains that have a copy here.
@@ -283,31 +284,18 @@ impl Sessions {
         copies.iter().map(|(id, _)| id).filter(|id| id.as_chain().is_some()).cloned().collect()
     }
 
-    /// The chunks that are here and whose hints lead to `chain`, with their indices.
-    pub(crate) fn announced_chunks(&self, chain: &SessionId) -> Vec<(usize, Chunk)> {
-        let chunks = self.holdings.with_copy(chain, |copy| {
-            let announced = |held: &Held<Cached>| held.bytes.as_ref().filter(|it| it.is_announced())?.get();
-            copy.chunks()
-                .iter()
-                .enumerate()
-                .filter_map(|(index, held)| Some((index, announced(held)?)))
-                .collect()
-        });
-        chunks.unwrap_or_default()
-    }
-
-    /// Inherited chunks that are here and to which no hint leads, each with a chain and its index there. They have
+    /// Inherited chunks that are here and to which no hint leads, each with a chain that lists it. They have
     /// about `most` blocks at most, and count as announced from now on.
-    pub(crate) fn take_unannounced(&self, most: usize) -> Vec<(SessionId, usize, Chunk)> {
+    pub(crate) fn take_unannounced(&self, most: usize) -> Vec<(SessionId, Chunk)> {
         let (copies, mut taken, mut blocks) = (self.holdings.copies.borrow(), Vec::new(), 0);
         for (chain, copy) in copies.iter().filter(|(id, _)| id.as_chain().is_some()) {
-            for (index, held) in copy.chunks()[..first_own_chunk(chain, copy)].iter().enumerate() {
+            for held in &copy.chunks()[..first_own_chunk(chain, copy)] {
                 if let Some(bytes) = held.bytes.as_ref().filter(|bytes| bytes.is_unannounced())
                     && let Some(chunk) = bytes.get()
                 {
                     bytes.mark_announced();
                     blocks += chunk.len();
-                    taken.push((chain.clone(), index, chunk));
+                    taken.push((chain.clone(), chunk));
                 }
             }
             if blocks >= most {
@@ -445,4 +433,10 @@ impl Sessions {
         });
         wants.unwrap_or_default()
     }
+}
+
+/// The keys of `chunks`, as a chain's shard keeps them.
+pub(crate) fn keys_of(namespace: &Namespace, chunks: &[Chunk]) -> ChunkKeys {
+    let fingerprint = |key| Fingerprint::of(KeyId::of(namespace, key));
+    chunks.iter().map(|chunk| (chunk.id(), chunk.keys_from(0).map(fingerprint).collect())).collect()
 }

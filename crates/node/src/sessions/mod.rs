@@ -27,7 +27,6 @@ mod upkeep;
 mod usage;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::convert::identity;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -39,7 +38,7 @@ pub(crate) use append::Milestone;
 pub(crate) use attachments::Confirmations;
 use attachments::OwedLinks;
 pub(crate) use by_key::{LocalCopy, Part};
-pub(crate) use chains::{Lineage, Unlinked};
+pub(crate) use chains::{Lineage, Unlinked, keys_of};
 use farewells::Farewells;
 use foldhash::HashMap;
 pub(crate) use holdings::InUse;
@@ -172,12 +171,6 @@ impl Sessions {
     /// Whether `handle` may still append, as far as this node knows.
     pub(crate) fn is_current(&self, session: &SessionId, handle: &Handle) -> bool {
         self.holdings.with_copy(session, |copy| copy.is_current(handle)) == Some(true)
-    }
-
-    /// Whether the copy here has any of `nodes` among its holders.
-    pub(crate) fn lists_any_holder(&self, session: &SessionId, nodes: &BTreeSet<NodeId>) -> bool {
-        self.holdings.with_copy(session, |copy| copy.holders().iter().any(|it| nodes.contains(&it.node)))
-            == Some(true)
     }
 
     /// The size of the blocks that the copy here lists.

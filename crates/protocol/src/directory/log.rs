@@ -231,7 +231,7 @@ impl Log {
     fn count(&mut self, entry: &Entry) {
         self.requests += 1;
         if self.requests.is_multiple_of(SAMPLE_EVERY)
-            && let Command::Session(id, _) = &entry.command
+            && let Command::Session(id, _) | Command::Keyed(id, ..) = &entry.command
         {
             self.samples.truncate(SAMPLES - 1);
             self.samples.push_front(id.slot());

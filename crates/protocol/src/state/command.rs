@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
-use super::{Anchor, Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
+use super::{
+    Anchor, ChunkKeys, Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses,
+};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,11 +40,15 @@ pub enum Command {
     /// landed, and otherwise makes sure that it never will. It lists the session that the write would have.
     Cancel(Option<SessionId>),
     /// As [`SessionOp::Create`], for a chain that inherits. It is superseded if a fence has come in between.
-    Branch(SessionId, Vec<ChunkRef>, Branching),
+    Branch(SessionId, Vec<ChunkRef>, Branching, ChunkKeys),
     /// Refuses every branch that was prepared before. So a listing that follows it shows all heirs of what had been freed.
     Fence,
     /// Reports uses that have not passed through the log. Without any, it only brings the shard's time up to date.
     Used(Uses),
+    /// As [`Self::Session`], for an operation that brings chunks to a chain, with their keys.
+    Keyed(SessionId, SessionOp, ChunkKeys),
+    /// Gives the keys of chunks that a chain has inherited, or that an earlier format listed without them.
+    Describe(SessionId, ChunkKeys),
 }
 
 /// How a new chain has come by what it inherits.
@@ -61,14 +67,17 @@ impl Command {
             self,
             Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps(..))
                 | Self::Used(_)
+                | Self::Describe(..)
         )
     }
 
     /// What to send in its place once its caller has given up.
     pub fn cancellation(&self) -> Self {
         match self {
-            Self::Session(id, _) | Self::Branch(id, ..) => Self::Cancel(Some(id.clone())),
-            Self::Link(..) | Self::Fence | Self::Used(_) => Self::Cancel(None),
+            Self::Session(id, _) | Self::Keyed(id, ..) | Self::Branch(id, ..) => {
+                Self::Cancel(Some(id.clone()))
+            }
+            Self::Link(..) | Self::Fence | Self::Used(_) | Self::Describe(..) => Self::Cancel(None),
             Self::Cancel(_) => self.clone(),
         }
     }

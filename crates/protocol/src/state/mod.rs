@@ -6,6 +6,7 @@
 mod attachment;
 mod command;
 mod frees;
+mod keys;
 mod known;
 mod links;
 mod pieces;
@@ -27,6 +28,7 @@ pub use command::{
     Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, SessionOp, Verdict,
 };
 use frees::Frees;
+pub use keys::{ChunkKeys, Fingerprint, Hint, Keys, Place};
 pub use known::KnownChunks;
 pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
@@ -51,6 +53,7 @@ pub struct ShardState {
     /// That of the last entry.
     time: ShardTime,
     sessions: Sessions,
+    keys: Keys,
     links: Links,
     receipts: Receipts,
     frees: Frees,
@@ -64,6 +67,7 @@ impl ShardState {
             fence: Stamp { generation, index: 0 },
             time: ShardTime::default(),
             sessions: Sessions::default(),
+            keys: Keys::default(),
             links: Links::default(),
             receipts: Receipts::default(),
             frees: Frees::default(),
@@ -100,12 +104,17 @@ impl ShardState {
 
     /// Frees a little of a state that is no longer needed. Returns whether there was anything left.
     pub(crate) fn discard_some(&mut self) -> bool {
-        self.sessions.drop_leaf() || self.links.drop_leaf()
+        self.sessions.drop_leaf() || self.keys.drop_leaf() || self.links.drop_leaf()
     }
 
     /// One session.
     pub fn session(&self, id: &SessionId) -> Option<&Arc<Session>> {
         self.sessions.get(id)
+    }
+
+    /// The keys of its chains.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
     }
 
     /// The links of its keys.
@@ -148,12 +157,14 @@ impl ShardState {
             Command::Session(id, SessionOp::OpenKnowing(known)) => {
                 self.sessions.get(id).map(|it| known.omit_from(it))
             }
-            Command::Session(id, op) if op.lists(verdict) => self.sessions.get(id).cloned(),
+            Command::Session(id, op) | Command::Keyed(id, op, _) if op.lists(verdict) => {
+                self.sessions.get(id).cloned()
+            }
             Command::Cancel(Some(id)) | Command::Branch(id, ..) => self.sessions.get(id).cloned(),
             _ => None,
         };
         let link = match &entry.command {
-            Command::Session(id, op) if op.creates() => self.link_at(id),
+            Command::Session(id, op) | Command::Keyed(id, op, _) if op.creates() => self.link_at(id),
             Command::Branch(id, ..) => self.link_at(id),
             Command::Link(namespace, LinkOp::Claim(key, _)) => self.links.get(namespace, *key),
             _ => None,
@@ -180,8 +191,33 @@ impl ShardState {
     }
 
     fn execute(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
+        let verdict = self.change_records(entry, notify);
+        if verdict == Verdict::Applied {
+            self.change_keys(&entry.command);
+        }
+        verdict
+    }
+
+    /// Brings the keys in line with the record that `command` has changed.
+    fn change_keys(&mut self, command: &Command) {
+        let (id, op, keys) = match command {
+            Command::Session(id, op) => (id, Some(op), None),
+            Command::Keyed(id, op, keys) => (id, Some(op), Some(keys)),
+            Command::Branch(id, .., keys) | Command::Describe(id, keys) => (id, None, Some(keys)),
+            _ => return,
+        };
+        let Some(chain) = id.as_chain() else { return };
+        let Some(record) = self.sessions.get(id) else { return self.keys.truncate(chain, 0) };
+        if let Some(SessionOp::Append { at, .. }) = op {
+            self.keys.truncate(chain, *at);
+        }
+        keys.into_iter().for_each(|keys| self.keys.describe(chain, record, keys));
+    }
+
+    fn change_records(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
         match &entry.command {
             Command::Session(id, SessionOp::Create(_) | SessionOp::CreateAttached(..))
+            | Command::Keyed(id, SessionOp::Create(_) | SessionOp::CreateAttached(..), _)
             | Command::Branch(id, ..)
                 if self.link_at(id).is_some() && Safeguard::LinkExcludesChain.is_on() =>
             {
@@ -192,7 +228,7 @@ impl ShardState {
             {
                 Verdict::Conflict
             }
-            Command::Session(id, op) => {
+            Command::Session(id, op) | Command::Keyed(id, op, _) => {
                 let verdict =
                     self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify);
                 // A session that has no record yet may have chains too, and its open may be on the way.
@@ -217,8 +253,9 @@ impl ShardState {
                 Verdict::Applied
             }
             Command::Cancel(_) => Verdict::Cancelled,
-            Command::Branch(.., branching) if branching.since < self.fence => Verdict::Superseded,
-            Command::Branch(id, chunks, branching) => {
+            Command::Describe(..) => Verdict::Applied,
+            Command::Branch(.., branching, _) if branching.since < self.fence => Verdict::Superseded,
+            Command::Branch(id, chunks, branching, _) => {
                 let (op, is_new) = (SessionOp::Create(chunks.clone()), self.sessions.get(id).is_none());
                 let verdict =
                     self.sessions.apply((self.stamp, self.time), entry.from, id, &op, self.room(), notify);
@@ -253,6 +290,7 @@ impl ShardState {
         let mut sessions = self.sessions.clone();
         sessions.retain(|id| config.covers(id.slot()));
         Self {
+            keys: self.keys.part_for(config),
             stamp: self.stamp,
             fence: self.fence,
             time: self.time,

@@ -5,17 +5,21 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, SessionId};
 
-use super::{Command, Entry, Link, LinkOp, Session, SessionOp, ShardState};
+use super::keys::Run;
+use super::{ChunkKeys, Command, Entry, Link, LinkOp, Session, SessionOp, ShardState};
 
 /// Sizes are counted in chunks. A session's record takes about as many bytes as so many of those, and a link's so many.
 const SESSION_SIZE: usize = 8;
 const LINK_SIZE: usize = 2;
+/// So many keys take as many bytes as a chunk.
+const KEYS_PER_CHUNK: usize = 6;
 
 /// Some of a state's contents. A session's chunks may go on in the next piece.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Piece {
     sessions: Vec<(SessionId, Session)>,
     links: Vec<(Namespace, KeyId, Link)>,
+    keys: Vec<(KeyId, Run)>,
 }
 
 /// What is left to cut of one state.
@@ -25,6 +29,8 @@ pub(crate) struct Pieces {
     next_session: Bound<SessionId>,
     next_chunk: usize,
     last_link: Option<(Namespace, KeyId)>,
+    next_run: Bound<KeyId>,
+    next_key: usize,
 }
 
 impl ShardState {
@@ -33,6 +39,7 @@ impl ShardState {
         self.sessions
             .chunks()
             .saturating_add(self.sessions.len() * SESSION_SIZE + self.links.len() * LINK_SIZE)
+            .saturating_add(self.keys.len() / KEYS_PER_CHUNK)
     }
 
     /// A state that lists nothing, and the pieces that make it this one.
@@ -45,21 +52,37 @@ impl ShardState {
             frees: self.frees.clone(),
             ..Self::empty(0)
         };
-        (bare, Pieces { state: self, next_session: Bound::Unbounded, next_chunk: 0, last_link: None })
+        (
+            bare,
+            Pieces {
+                state: self,
+                next_session: Bound::Unbounded,
+                next_chunk: 0,
+                last_link: None,
+                next_run: Bound::Unbounded,
+                next_key: 0,
+            },
+        )
     }
 
     /// Adds the next piece.
     pub(crate) fn extend(&mut self, piece: Piece) {
         piece.sessions.into_iter().for_each(|(id, part)| self.sessions.extend(id, part));
         piece.links.into_iter().for_each(|(namespace, key, link)| self.links.insert(&namespace, key, link));
+        piece.keys.iter().for_each(|(chain, part)| self.keys.extend(*chain, part));
     }
 }
 
 impl Entry {
     /// As [`ShardState::size`].
     pub(crate) fn size(&self) -> usize {
+        let of_keys =
+            |all: &ChunkKeys| all.iter().map(|(_, keys)| 1 + keys.len() / KEYS_PER_CHUNK).sum::<usize>();
         1 + match &self.command {
-            Command::Session(_, SessionOp::Reopen(chunks)) | Command::Branch(_, chunks, _) => chunks.len(),
+            Command::Session(_, SessionOp::Reopen(chunks)) => chunks.len(),
+            Command::Branch(_, chunks, _, keys) => chunks.len() + of_keys(keys),
+            Command::Keyed(_, op, keys) => op.chunks().len() + of_keys(keys),
+            Command::Describe(_, keys) => of_keys(keys),
             Command::Session(_, op) => op.chunks().len(),
             Command::Link(_, LinkOp::Remove(links)) => links.len() * LINK_SIZE,
             Command::Used(uses) => uses.len() * LINK_SIZE,
@@ -98,6 +121,20 @@ impl Pieces {
         if let Some((namespace, key, _)) = piece.links.last() {
             self.last_link = Some((namespace.clone(), *key));
         }
-        (!piece.sessions.is_empty() || !piece.links.is_empty()).then_some(piece)
+        room = room.saturating_sub(piece.links.len() * LINK_SIZE);
+        for (chain, run) in self.state.keys.runs_from(self.next_run) {
+            if room == 0 {
+                break;
+            }
+            let (first, rest) = (run.first.wrapping_add(self.next_key as u32), &run.keys[self.next_key..]);
+            let keys = rest[..rest.len().min(room.saturating_mul(KEYS_PER_CHUNK))].to_vec();
+            (self.next_run, self.next_key) = match keys.len() < rest.len() {
+                true => (Bound::Included(chain), self.next_key + keys.len()),
+                false => (Bound::Excluded(chain), 0),
+            };
+            room = room.saturating_sub(1 + keys.len() / KEYS_PER_CHUNK);
+            piece.keys.push((chain, Run { first, keys }));
+        }
+        (piece != Piece::default()).then_some(piece)
     }
 }

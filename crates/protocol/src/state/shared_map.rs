@@ -68,6 +68,15 @@ impl<K: Ord + Clone, V: Clone> SharedMap<K, V> {
         self.leaves[first..].iter().flat_map(move |leaf| leaf.range((from.clone(), Bound::Unbounded)))
     }
 
+    /// Its entries, less some that `other` has too.
+    pub(super) fn unshared_with(&self, other: &Self) -> impl Iterator<Item = (&K, &V)> {
+        let is_shared = |leaf: &Arc<BTreeMap<K, V>>| {
+            let theirs = leaf.keys().next().and_then(|first| other.leaves.get(other.leaf_of(first)));
+            theirs.is_some_and(|theirs| Arc::ptr_eq(leaf, theirs))
+        };
+        self.leaves.iter().filter(move |leaf| !is_shared(leaf)).flat_map(|leaf| leaf.iter())
+    }
+
     fn leaf_of(&self, key: &K) -> usize {
         let later = self.leaves.get(1..).unwrap_or_default();
         later.partition_point(|leaf| leaf.first_key_value().is_some_and(|(first, _)| first <= key))

@@ -40,7 +40,8 @@ impl Shard {
 fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() {
     let (mut shard, before) = Shard::with_session(&[]);
     let (chain, origin) = (SessionId::chain(&session().namespace, KeyId(1)), Origin::of(KeyId(2), before));
-    let branch = |since| Command::Branch(chain.clone(), vec![chunk(1, 1)], Branching { origin, since });
+    let branch =
+        |since| Command::Branch(chain.clone(), vec![chunk(1, 1)], Branching { origin, since }, Vec::new());
 
     let after = shard.apply(B, 1, Command::Fence).as_of;
     shard.state = shard.state.into_pieces().0;

@@ -1,7 +1,30 @@
 //! Blocks by key, when the hints that lead to them are lost.
 
-use anyhow::ensure;
-use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::random_range;
+use tensorkeel_client::Name;
+use tensorkeel_client::policy::{Action, Proposal};
+use tensorkeel_core::engine::NodeStatus;
+use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, blocks, key, story};
+use tokio::time::sleep;
+
+async fn total(sim: &Sim, figure: fn(&NodeStatus) -> u64) -> Result<u64> {
+    let mut total = 0;
+    for host in sim.running() {
+        total += figure(&sim.client(host).status().await?);
+    }
+    Ok(total)
+}
+
+async fn each_is_found_alone(sim: &Sim, host: usize, numbers: Range<u64>) -> Result<()> {
+    for number in numbers {
+        ensure!(sim.cache(host).prefix_len(&[key(number)]).await? == 1, "key {number} is not found");
+    }
+    Ok(())
+}
 
 #[test]
 fn keys_on_the_drives_are_found_alone_although_their_owner_did_not_hear_that_hints_were_lost() {
@@ -19,13 +42,119 @@ fn keys_on_the_drives_are_found_alone_although_their_owner_did_not_hear_that_hin
         sim.rest(30).await;
         sim.heal();
 
-        for number in 0..100 {
+        sim.eventually(async || each_is_found_alone(&sim, 3, 0..100).await).await
+    });
+}
+
+#[test]
+fn the_hints_of_a_dead_owner_come_back_without_a_read_of_any_drive() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5).arg("--repair-after=1day")).await;
+        for chain in 0..20 {
+            sim.cache(1).put(blocks(5 * chain..5 * chain + 5)).await?;
+        }
+        sim.rest(5).await;
+        sim.flush_memory().await?;
+        let victim = random_range(0..4);
+
+        sim.lose_power(victim);
+        let read = total(&sim, |it| it.disk_read_bytes).await?;
+        sim.rest(3).await;
+
+        assert_eq!(total(&sim, |it| it.indexed_keys).await?, 100);
+        assert_eq!(total(&sim, |it| it.disk_read_bytes).await?, read);
+        each_is_found_alone(&sim, 4, 0..100).await
+    });
+}
+
+#[test]
+fn the_hints_of_freed_chains_go_within_a_second() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        sim.cache(0).open("agent").await?;
+        sim.cache(0).put_for(NAMESPACE, "agent", blocks(0..200)).await?;
+        sim.rest(10).await;
+        assert_eq!(total(&sim, |it| it.indexed_keys).await?, 200);
+
+        sim.cache(0).free("agent").await?;
+        sim.rest(1).await;
+
+        assert_eq!(total(&sim, |it| it.indexed_keys).await?, 0);
+        Ok(())
+    });
+}
+
+/// Checks and restatements alone would keep the index right too, at many times the cost.
+#[test]
+fn without_faults_each_hint_is_sent_once() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        sim.cache(0).put(blocks(0..600)).await?;
+        sim.rest(60).await;
+
+        let put = async {
+            sim.cache(1).put(blocks(1000..1060)).await.unwrap();
+            sim.rest(30).await;
+        };
+        let sent = sim.work_during(put).await.sent["Prefixes"].bytes;
+
+        assert_eq!(total(&sim, |it| it.indexed_keys).await?, 660);
+        // Two steps for each new hint, and for one checksum of each pair of shards.
+        assert!(sent < 2 * (60 + 20 * 20) * 40, "{sent} bytes");
+        Ok(())
+    });
+}
+
+/// Host 0 writes and is never harmed. Each fault strikes while additions and removals are on their way.
+#[test]
+fn the_index_comes_to_have_exactly_the_listed_keys_whatever_is_lost_on_the_way() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(6)).await;
+        let writer = sim.cache(0);
+        for round in 0..8 {
+            let (name, first) = (format!("agent-{round}"), 100 * round);
             sim.eventually(async || {
-                ensure!(sim.cache(3).prefix_len(&[key(number)]).await? == 1, "key {number} is not found");
-                Ok(())
+                writer.open(&name).await?;
+                Ok(writer.put_for(NAMESPACE, &name, blocks(first + 50..first + 80)).await?)
             })
             .await?;
+            sleep(Duration::from_millis(random_range(0..900))).await;
+            sim.eventually(async || Ok(writer.put(blocks(first..first + 30)).await?)).await?;
+            sim.eventually(async || Ok(writer.free(&name).await?)).await?;
+            sleep(Duration::from_millis(random_range(0..500))).await;
+
+            let (victim, shards) = (random_range(1..6), sim.client(0).map().await?.shards);
+            let shard = shards[random_range(0..shards.len())].shard;
+            let propose = async |action| {
+                sim.client(0)
+                    .propose("story", vec![Proposal { action, reason: "story".into() }])
+                    .await
+                    .map(drop)
+            };
+            match random_range(0..5) {
+                0 => propose(Action::SplitShard { shard, parts: 2 }).await?,
+                1 => propose(Action::MoveShard { shard, to: Name::new(&sim.name(victim))? }).await?,
+                2 => sim.isolate(victim),
+                3 => sim.pause(victim),
+                _ => {
+                    sim.lose_power(victim);
+                    sim.restart(victim);
+                }
+            }
+            sleep(Duration::from_millis(random_range(0..3000))).await;
+            sim.heal();
+            sim.resume(victim);
+            sim.ready().await?;
         }
-        Ok(())
+
+        sim.eventually(async || {
+            let hints = total(&sim, |it| it.indexed_keys).await?;
+            ensure!(hints == 8 * 30, "there are {hints} hints");
+            for round in 0..8 {
+                each_is_found_alone(&sim, 1, 100 * round..100 * round + 30).await?;
+            }
+            Ok(())
+        })
+        .await
     });
 }

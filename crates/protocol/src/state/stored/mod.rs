@@ -4,6 +4,7 @@
 //! been given a stored form here, or is left out on purpose.
 
 use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tensorkeel_stored::Unreadable;
 use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 
 use super::frees::Frees;
+use super::keys::{Fingerprint, Run};
 use super::receipts::{Account, Receipts};
 use super::{
     Anchor, AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, ShardTime, Verdict,
@@ -33,7 +35,7 @@ impl Checkpoint {
         let Self {
             config,
             member,
-            state: ShardState { stamp, fence, time, sessions, links, receipts, frees },
+            state: ShardState { stamp, fence, time, sessions, keys, links, receipts, frees },
         } = self;
         let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
         let Receipts { accounts, readers } = receipts;
@@ -73,6 +75,11 @@ impl Checkpoint {
             make_room(&mut writer, 1);
             writer.add_link(namespace.0.as_str(), key.0, chain.0, epoch.into());
         }
+        for (chain, Run { first, keys }) in keys.runs_from(Bound::Unbounded) {
+            make_room(&mut writer, keys.len());
+            let fingerprints = keys.iter().flat_map(|key| key.0).collect();
+            writer.part.keys.push(stored::Keys { chain: chain.0, first: *first, fingerprints });
+        }
         writer.part.write(body);
     }
 
@@ -80,7 +87,7 @@ impl Checkpoint {
     pub fn load(parts: impl IntoIterator<Item = Result<Part>>) -> Result<Vec<Self>> {
         let mut checkpoints = Vec::new();
         for part in parts {
-            let Part { shard, namespaces, nodes, sessions, chunks, links } = part?;
+            let Part { shard, namespaces, nodes, sessions, chunks, links, keys } = part?;
             checkpoints.extend(shard.map(load_shard).transpose()?);
             let Self { state, .. } =
                 checkpoints.last_mut().ok_or_else(|| malformed("a part has no shard"))?;
@@ -93,6 +100,14 @@ impl Checkpoint {
                 state.sessions.extend(id, session);
             }
             check(chunks.len() == 0, "some chunks belong to no session")?;
+            for stored::Keys { chain, first, fingerprints } in keys {
+                let (keys, rest) = fingerprints.as_chunks();
+                check(rest.is_empty(), "a key is cut short")?;
+                state.keys.extend(
+                    KeyId(chain),
+                    &Run { first, keys: keys.iter().copied().map(Fingerprint).collect() },
+                );
+            }
             for stored::Links { namespace, keys, chains, generations, indexes } in links {
                 let (namespace, lens) =
                     (entry(&namespaces, namespace)?, [chains.len(), generations.len(), indexes.len()]);
@@ -121,6 +136,7 @@ fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
         fence: shard.fence.into(),
         time: ShardTime(shard.time),
         sessions: Default::default(),
+        keys: Default::default(),
         links: Default::default(),
         frees: Frees {
             recent: shard.recent_frees.into_iter().map(|name| (KeyId(name), ())).collect(),

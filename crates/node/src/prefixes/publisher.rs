@@ -1,0 +1,234 @@
+//! Derives the index of keys from the committed state of the shards that this node owns.
+//!
+//! Each round compares a shard's keys with those of the last round, and sends the difference to the keys' owners. From
+//! time to time it also sends a checksum for each pair of shards. An owner whose own differs has that pair stated again.
+//! That one rule makes up for deaths, takeovers, splits and lost messages. News of those only brings a check forward.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot};
+use tensorkeel_protocol::state::Keys;
+use tokio::sync::Notify;
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::forwarding::{Outbox, forwards};
+use super::key_index::MAX_BATCH;
+use super::message::{Checksum, Pair, Update};
+use super::peers::Peers;
+use super::shard_map::ShardMap;
+use crate::directory::{Directory, walk};
+
+/// With the wait at a forwarder, this must stay below the second in which a key is promised to be found alone.
+const ROUND: Duration = Duration::from_millis(300);
+/// Shards tend to change together, and several owners to ask for a restatement.
+const GATHERING: Duration = Duration::from_millis(50);
+/// The pauses between checks double from the first, in which a restatement can arrive, to the last.
+const FIRST_CHECK_PAUSE: Duration = ROUND.saturating_mul(4);
+const LAST_CHECK_PAUSE: Duration = FIRST_CHECK_PAUSE.saturating_mul(32);
+
+/// What the next round has been asked to do.
+pub(super) struct Publisher {
+    directory: Rc<Directory>,
+    me: NodeId,
+    /// When the hints are checked that lead to the chains of a shard here, by its first slot,
+    of_chains: Checks,
+    /// and those that the owner of a shard keeps.
+    of_keys: Checks,
+    /// Each with the number of the parcel whose checksum differed.
+    restatements: RefCell<Vec<(Pair, u64)>>,
+    has_work: Notify,
+}
+
+/// The time of each shard's next check, and the pause after that.
+#[derive(Default)]
+struct Checks(RefCell<BTreeMap<Slot, (Instant, Duration)>>);
+
+/// What has been sent of one shard's chains.
+struct Published {
+    span: (Slot, Slot),
+    epoch: u64,
+    keys: Keys,
+    /// Their checksum for each shard of keys.
+    sums: Vec<u64>,
+    /// The parcel in which the last restatement for each ended. Checks that came before it ask for no other.
+    restated_in: Vec<u64>,
+}
+
+impl Publisher {
+    pub(super) fn start(directory: Rc<Directory>, peers: Rc<Peers>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            directory,
+            me: peers.me(),
+            of_chains: Checks::default(),
+            of_keys: Checks::default(),
+            restatements: RefCell::default(),
+            has_work: Notify::new(),
+        });
+        spawn_local(this.clone().run(Outbox::new(this.directory.clone(), peers)));
+        this
+    }
+
+    /// `shard` has a new configuration, or the link to its owner has lost messages.
+    pub(super) fn recheck(&self, shard: &ShardConfig) {
+        if shard.owner == self.me {
+            self.of_chains.begin(shard.shard.0);
+        } else if self.of_chains.0.borrow().is_empty() {
+            return;
+        }
+        if forwards(shard) {
+            self.of_chains.0.take().into_keys().for_each(|own| self.of_chains.begin(own));
+        }
+        self.of_keys.begin(shard.shard.0);
+        self.has_work.notify_one();
+    }
+
+    /// `node` may have missed a parcel.
+    pub(super) fn check_soon(&self, node: NodeId) {
+        let machine = self.directory.machine();
+        let shards = machine.topology().shards().filter(|shard| shard.owner == node);
+        shards.for_each(|shard| self.of_keys.begin(shard.shard.0));
+    }
+
+    pub(super) fn restate_soon(&self, parcel: u64, pairs: Vec<Pair>) {
+        self.restatements.borrow_mut().extend(pairs.into_iter().map(|pair| (pair, parcel)));
+        self.has_work.notify_one();
+    }
+
+    async fn run(self: Rc<Self>, mut outbox: Outbox) {
+        let (mut shards, mut published) = (ShardMap::default(), BTreeMap::<Slot, Published>::new());
+        loop {
+            let before = std::mem::replace(&mut shards, ShardMap::of(&self.directory));
+            let is_own = |number: &usize| shards.owner(*number) == Some(self.me);
+            published.retain(|_, it| shards.number_of(it.span).is_some_and(|number| is_own(&number)));
+            self.of_chains.0.borrow_mut().retain(|first, _| is_own(&shards.number_at(*first)));
+            let (of_chains, of_keys) = (self.of_chains.take_due(&shards), self.of_keys.take_due(&shards));
+            // The checks of its chains go on for ever, and cover every shard of keys.
+            self.of_keys.0.borrow_mut().retain(|_, (_, pause)| *pause < LAST_CHECK_PAUSE);
+            let restatements = self.restatements.take();
+
+            for own in (0..shards.len()).filter(is_own) {
+                let span = shards.span(own);
+                let last = published.remove(&span.0);
+                let Some((epoch, keys)) = self.committed(span.0) else { continue };
+                let is_new = last.is_none();
+                let mut shard = last.unwrap_or(Published {
+                    span,
+                    epoch,
+                    keys: keys.clone(),
+                    sums: Vec::new(),
+                    restated_in: Vec::new(),
+                });
+                shard.epoch = epoch;
+                if is_new || !shards.is_cut_like(&before) {
+                    shard.add_up(&shards).await;
+                }
+                if is_new && !of_chains.contains(&own) {
+                    self.of_chains.begin(span.0);
+                    self.has_work.notify_one();
+                }
+                shard.advance(keys, &shards, &mut outbox).await;
+                shard.restate(&restatements, &shards, &mut outbox).await;
+                for to in (0..shards.len()).filter(|to| of_chains.contains(&own) || of_keys.contains(to)) {
+                    outbox.push(&shards, to, shard.checksum(&shards, to, false)).await;
+                }
+                published.insert(span.0, shard);
+            }
+            outbox.flush(&shards).await;
+
+            match shards.is_owner(self.me) {
+                true => drop(timeout(ROUND, self.has_work.notified()).await),
+                false => self.has_work.notified().await,
+            }
+            sleep(GATHERING).await;
+        }
+    }
+
+    /// The epoch and keys of the shard that begins at `first`, if this node still owns it and has not sealed it.
+    fn committed(&self, first: Slot) -> Option<(u64, Keys)> {
+        let machine = self.directory.machine();
+        let shard = machine.topology().shard_at(first).filter(|shard| shard.owner == self.me)?;
+        Some((shard.token.epoch, machine.state_at(first)?.keys().clone()))
+    }
+}
+
+impl Checks {
+    fn begin(&self, first: Slot) {
+        self.0.borrow_mut().insert(first, (Instant::now(), FIRST_CHECK_PAUSE));
+    }
+
+    /// The numbers of the shards to check now.
+    fn take_due(&self, shards: &ShardMap) -> BTreeSet<usize> {
+        let (now, mut due) = (Instant::now(), BTreeSet::new());
+        for (first, (at, pause)) in self.0.borrow_mut().iter_mut().filter(|(_, (at, _))| *at <= now) {
+            // Shards that were founded together would otherwise all be checked at once, for ever.
+            *at = now + pause.mul_f64(rand::random_range(0.75..1.25));
+            *pause = LAST_CHECK_PAUSE.min(2 * *pause);
+            due.insert(shards.number_at(*first));
+        }
+        due
+    }
+}
+
+impl Published {
+    async fn add_up(&mut self, shards: &ShardMap) {
+        (self.sums, self.restated_in) = (vec![0; shards.len()], vec![0; shards.len()]);
+        walk(self.keys.hints(), |hint| {
+            let sum = &mut self.sums[shards.number_at(hint.key.slot())];
+            *sum = sum.wrapping_add(hint.digest());
+        })
+        .await;
+    }
+
+    /// Sends what has changed on the way to `keys`.
+    async fn advance(&mut self, keys: Keys, shards: &ShardMap, outbox: &mut Outbox) {
+        let before = std::mem::replace(&mut self.keys, keys);
+        // Additions come first, so that a key which has moved within its chain always has a hint.
+        let added = self.keys.hints_beyond(&before).map(|hint| (hint, hint.digest(), Update::Add(hint)));
+        let removed = before
+            .hints_beyond(&self.keys)
+            .map(|hint| (hint, hint.digest().wrapping_neg(), Update::Remove(hint)));
+        for (count, (hint, difference, update)) in (1..).zip(added.chain(removed)) {
+            let to = shards.number_at(hint.key.slot());
+            self.sums[to] = self.sums[to].wrapping_add(difference);
+            outbox.push(shards, to, update).await;
+            if count % MAX_BATCH == 0 {
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Sends all hints of those `pairs` whose chains are these.
+    async fn restate(&mut self, pairs: &[(Pair, u64)], shards: &ShardMap, outbox: &mut Outbox) {
+        let asked = pairs.iter().filter(|(pair, _)| pair.chains == self.span).filter_map(|(pair, parcel)| {
+            shards.number_of(pair.keys).filter(|to| *parcel > self.restated_in[*to])
+        });
+        let asked = BTreeSet::from_iter(asked);
+        if asked.is_empty() {
+            return;
+        }
+        tracing::info!(shard = %ShardId(self.span.0), to = asked.len(), "stating hints again for some shards");
+        let is_asked = Vec::from_iter((0..shards.len()).map(|number| asked.contains(&number)));
+        for (count, hint) in (1..).zip(self.keys.hints()) {
+            let to = shards.number_at(hint.key.slot());
+            if is_asked[to] {
+                outbox.push(shards, to, Update::Restate(hint)).await;
+            }
+            if count % MAX_BATCH == 0 {
+                yield_now().await;
+            }
+        }
+        for to in asked {
+            self.restated_in[to] = outbox.number();
+            outbox.push(shards, to, self.checksum(shards, to, true)).await;
+        }
+    }
+
+    fn checksum(&self, shards: &ShardMap, to: usize, ends_restatement: bool) -> Update {
+        let pair = Pair { chains: self.span, keys: shards.span(to) };
+        Update::Check(Box::new(Checksum { pair, epoch: self.epoch, sum: self.sums[to], ends_restatement }))
+    }
+}
