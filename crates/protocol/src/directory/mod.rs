@@ -469,7 +469,7 @@ impl Directory {
                 }
             }
             Message::Reply { id, token, reply } => {
-                self.requester.replied(&self.topology, id, token, reply, &mut self.out)
+                self.requester.replied(now, &self.topology, id, token, reply, &mut self.out)
             }
             Message::Refused(id) => self.requester.refused(id),
             Message::Notice(notice) => self.out.act(Action::Notice(notice)),

@@ -13,6 +13,7 @@ use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Token};
 
 use super::Topology;
 use super::message::{Action, Message, Outbox};
+use super::patience::Patience;
 use crate::state::{Command, Reply, RequestId, Verdict};
 use crate::{Safeguard, Time};
 
@@ -27,6 +28,8 @@ const PAUSE_DIVISOR: u32 = 4;
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Requester {
     term: Duration,
+    /// Follows how long answers take. Asking about every slow request would add the most load when there is too much.
+    patience: Patience,
     last_id: RequestId,
     open: BTreeMap<RequestId, Request>,
     by_slot: BTreeSet<(Slot, RequestId)>,
@@ -68,7 +71,7 @@ struct Stall {
 impl Requester {
     pub(super) fn new(term: Duration) -> Self {
         let (last_id, open, by_slot, stalls) = Default::default();
-        Self { term, last_id, open, by_slot, stalls, is_superseded: false }
+        Self { term, patience: Patience::new(term), last_id, open, by_slot, stalls, is_superseded: false }
     }
 
     pub(super) fn submit(
@@ -122,6 +125,7 @@ impl Requester {
 
     pub(super) fn replied(
         &mut self,
+        now: Time,
         topology: &Topology,
         id: RequestId,
         token: Token,
@@ -139,6 +143,7 @@ impl Requester {
             return;
         }
         let Some(request) = self.close(id) else { return };
+        request.in_flight_since.into_iter().for_each(|sent| self.patience.note(now, now.since(sent)));
         newest.into_iter().for_each(|config| _ = self.stalls.remove(&config.shard));
         out.act(Action::Answer(id, reply));
         // The successor's notices may have overtaken this reply, and found no copy to apply to.
@@ -171,10 +176,12 @@ impl Requester {
 
     /// Sends again what is due, and asks the backups of a slow shard whether it has a new owner.
     pub(super) fn tick(&mut self, now: Time, topology: &Topology, out: &mut Outbox) {
+        self.patience.relax(now);
+        let term = self.patience.term();
         let mut troubled: BTreeMap<_, (&ShardConfig, Slot, Time, Vec<RequestId>)> = BTreeMap::new();
         for (id, request) in &self.open {
             let silence = request.in_flight_since.map_or(Duration::MAX, |since| now.since(since));
-            let near = topology.shard_near(request.slot).filter(|_| silence >= self.term / 2);
+            let near = topology.shard_near(request.slot).filter(|_| silence >= term / 2);
             if let Some(lower) = near.filter(|config| !config.covers(request.slot)) {
                 // Whoever split the shard knows of both halves.
                 out.send(lower.owner, Message::Locate(request.slot));
@@ -185,7 +192,7 @@ impl Requester {
                     request.submitted,
                     Vec::new(),
                 ));
-                due.extend((silence >= self.term * RESEND_TERMS).then_some(id));
+                due.extend((silence >= term * RESEND_TERMS).then_some(id));
             }
         }
         for (config, slot, since, due) in troubled.into_values() {
@@ -264,7 +271,7 @@ mod tests {
         requester.issued(now, &topology, &new, &mut out);
 
         for token in [lost.token, new.token] {
-            requester.replied(&topology, id, token, reply(token), &mut out);
+            requester.replied(now, &topology, id, token, reply(token), &mut out);
         }
 
         let answers = out.actions.iter().filter_map(|action| match action {
@@ -281,13 +288,13 @@ mod tests {
         topology.learn_config(&config);
         let [answered, open] =
             [(); 2].map(|()| requester.submit(now, &topology, Slot(0), Command::Cancel(None), &mut out));
-        requester.replied(&topology, answered, config.token, reply(config.token), &mut out);
+        requester.replied(now, &topology, answered, config.token, reply(config.token), &mut out);
         out.actions.clear();
         let stale = Reply { verdict: Verdict::Stale, ..reply(config.token) };
 
-        requester.replied(&topology, answered, config.token, stale.clone(), &mut out);
+        requester.replied(now, &topology, answered, config.token, stale.clone(), &mut out);
         assert!(!requester.is_superseded);
-        requester.replied(&topology, open, config.token, stale, &mut out);
+        requester.replied(now, &topology, open, config.token, stale, &mut out);
 
         assert!(requester.is_superseded && out.actions.is_empty());
         assert_eq!(requester.give_up(open), Doubt::Unconfirmed);
@@ -307,7 +314,7 @@ mod tests {
                 requester.tick(now, &topology, &mut out);
             }
             if is_answered {
-                requester.replied(&topology, id, config.token, reply(config.token), &mut out);
+                requester.replied(now, &topology, id, config.token, reply(config.token), &mut out);
             }
             requester.close(id);
             out.actions
@@ -323,6 +330,26 @@ mod tests {
         }
 
         assert_eq!(wait(20, false), 16);
+    }
+
+    #[test]
+    fn an_owner_that_is_always_slow_is_soon_neither_asked_about_nor_sent_anything_twice() {
+        const TICK: Duration = Duration::from_millis(200);
+        let (mut topology, mut out, mut now) = (Topology::default(), Outbox::new(node(0)), Time::default());
+        let (mut requester, config) = (Requester::new(TICK * 5), config(1));
+        topology.learn_config(&config);
+
+        let messages = [(); 6].map(|()| {
+            let id = requester.submit(now, &topology, Slot(0), Command::Cancel(None), &mut out);
+            for _ in 0..15 {
+                now = now + TICK;
+                requester.tick(now, &topology, &mut out);
+            }
+            requester.replied(now, &topology, id, config.token, reply(config.token), &mut out);
+            out.actions.drain(..).filter(|action| matches!(action, Action::Send(..))).count()
+        });
+
+        assert!(messages[0] > 10 && messages[4..] == [1, 1], "{messages:?}");
     }
 
     fn node(key: u64) -> NodeId {

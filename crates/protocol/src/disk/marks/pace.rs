@@ -25,11 +25,15 @@ const WRITTEN_DIVISOR: u64 = 8;
 const NEARLY_FULL_DIVISOR: u64 = 4;
 /// once this fraction has been written. One eviction frees as much.
 const WRITTEN_WHEN_FULL_DIVISOR: u64 = 64;
+/// Every holder asks every owner. So the time for owners beyond this many is waited for, whatever has been written.
+const FEW_OWNERS: usize = 16;
 
 /// When the round after one is due.
 #[derive(Debug, Clone, Copy)]
 pub struct RoundPace {
     period: Duration,
+    /// Writes end no pause before this.
+    least_period: Duration,
     written_bytes: u64,
     capacity_bytes: u64,
 }
@@ -41,7 +45,8 @@ impl RoundPace {
     pub fn new(marks: usize, owners: usize, calm: Duration, written_bytes: u64, capacity_bytes: u64) -> Self {
         let work = TIME_PER_MARK * marks as u32 + TIME_PER_OWNER * owners as u32;
         let period = work.max(calm / STRETCH_DIVISOR).clamp(MIN_PERIOD, MAX_PERIOD);
-        Self { period, written_bytes, capacity_bytes }
+        let least_period = period.min(TIME_PER_OWNER * owners.saturating_sub(FEW_OWNERS) as u32);
+        Self { period, least_period, written_bytes, capacity_bytes }
     }
 
     /// The same for one that has found something freed and was no census. That must follow at once.
@@ -54,7 +59,8 @@ impl RoundPace {
     /// Ask again after a write too, if the drives are [nearly full](Self::is_nearly_full).
     pub fn wait(&self, elapsed: Duration, written_bytes: u64, used_bytes: u64) -> Option<Duration> {
         let has_written = |divisor: u64| {
-            written_bytes.saturating_sub(self.written_bytes) >= (self.capacity_bytes / divisor).max(1)
+            elapsed >= self.least_period
+                && written_bytes.saturating_sub(self.written_bytes) >= (self.capacity_bytes / divisor).max(1)
         };
         if Self::is_nearly_full(used_bytes, self.capacity_bytes) && has_written(WRITTEN_WHEN_FULL_DIVISOR) {
             return None;
@@ -106,6 +112,15 @@ mod tests {
 
         assert!(pace.wait(Duration::ZERO, CAPACITY / 100, used).is_some());
         assert!(pace.wait(Duration::ZERO, CAPACITY / 64, used).is_none());
+    }
+
+    #[test]
+    fn full_drives_do_not_keep_many_owners_busy() {
+        let pace = RoundPace::new(2000, 128, Duration::ZERO, 0, CAPACITY);
+
+        let is_due = |seconds| pace.wait(Duration::from_secs(seconds), CAPACITY, CAPACITY).is_none();
+
+        assert_eq!([1, 11, 12].map(is_due), [false, false, true]);
     }
 
     #[test]
