@@ -25,10 +25,19 @@ An independent tester of the fix measured that, with named sessions of one promp
 | 64 hosts on links of 25 MB/s, median | 70 ms | 455 ms |
 | 48 such hosts in overload, turns in 8 s | 1,729 | 977 |
 
-It would cost less to ask all of them at once, and only about the one key that is lacking. That was not tried.
+## The limit of 64 hosts
 
-**Still open**, as `search-gives-up-after-64-hosts`: a session is missed if 64 further nodes are asked before its own. The script has 76 hosts, and a control that finds all.
-That lost sessions hid one on disk [has been mended](bug-lost-sessions-hide-one-on-disk.md).
+A session was still missed if 64 further nodes were asked before its own. The limit was there because ordinary searches asked so many, and that had a cause of its own.
+Only the fifth and later nodes of an entry were told that it was crowded. So each step along a prompt left four more nodes behind, and any of them might have had the rest of the query.
 
-No fix was written. Nothing tells a node that the drives have evicted a session, so a search could only go on until it has tried every host and every lost session. Full drives are the usual state,
-and a prompt that really is lost would then take up to the caller's whole timeout to miss. The miss costs one computation instead: the new session is in memory and the latest, and so is asked first.
+**Fix.** Every node of a crowded entry is told, and all go on to the first rare key. The same few are then named all along the prompt. With that the limit could go:
+a search asks eight nodes, and then all that are left at once. So a prompt that is lost everywhere costs two rounds instead of eight.
+
+| in the simulator | before | after |
+|---|---|---|
+| 24 hosts have written one prompt, and a search goes beyond it | 204 KB, which is a question to each | under 64 KB |
+| One of 80 hosts has the versions that are asked for | missed | found |
+
+Both are stories in `stories/keys.rs`.
+
+**Cost.** A search whose next key is indexed on very many hosts, none of which can give it, asks them all. Hosts that write a prompt at the same moment may still be named at different keys.

@@ -5,7 +5,10 @@
 //! follows the hint asks this node, which compares all of the keys with its own manifests.
 //!
 //! A lookup names only a few nodes. When the owner says that an index entry is crowded, the session's next keys become
-//! index entries too, until one is rare enough to lead here. So only a prefix that many wrote separately costs more.
+//! index entries too, until one is rare enough to lead here. Every node of the entry does so, also those that it names. So
+//! a search that goes beyond a common prefix finds its sessions at the first key after that, and need not ask the others.
+//!
+//! A context may be forked onto every host. So through what it has inherited, a session steps from chunk to chunk.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -54,8 +57,10 @@ struct Inner {
 #[derive(Default)]
 struct Indexed {
     head: Option<KeyId>,
-    /// The head, if it is announced.
-    announced_head: Option<KeyId>,
+    /// Its index entries before `base`, the head first.
+    inherited: Vec<KeyId>,
+    /// Those need no further ones.
+    has_all_inherited: bool,
     /// The position of the first of `own`.
     base: u32,
     own: Vec<KeyId>,
@@ -119,9 +124,13 @@ impl IndexEntries {
         if keys.is_empty() {
             return Vec::new();
         }
-        let stuck =
-            sessions.iter().filter(|(_, indexed)| indexed.own.last().is_some_and(|key| keys.contains(key)));
-        stuck.map(|(id, _)| id.clone()).collect()
+        let stuck = sessions.iter_mut().filter_map(|(id, indexed)| {
+            indexed.has_all_inherited &= !indexed.inherited.iter().any(|key| keys.contains(key));
+            let is_stuck =
+                !indexed.has_all_inherited || indexed.own.last().is_some_and(|key| keys.contains(key));
+            is_stuck.then(|| id.clone())
+        });
+        stuck.collect()
     }
 
     /// The shard's owner may have none of this node's hints.
@@ -180,16 +189,27 @@ impl Inner {
             }
             keys
         };
+        let want_manifest = |position| {
+            let hidden = copy.and_then(|copy| copy.on_disk_at(position));
+            hidden.into_iter().for_each(|(chunk, _)| manifests.want_for_index(id, chunk));
+        };
         let head = keys_from(copy, 0, 1).pop();
         self.set_head(id, indexed, head);
 
         let copy = copy.filter(|copy| !copy.is_spare());
         let base = copy.map_or(0, LocalCopy::inherited);
-        let announced_head = head.filter(|_| base > 0);
-        if announced_head != indexed.announced_head {
-            announced_head.into_iter().for_each(|key| self.acquire(key));
-            indexed.announced_head.into_iter().for_each(|key| self.release(key));
-            indexed.announced_head = announced_head;
+        if !indexed.has_all_inherited
+            || base != indexed.base
+            || indexed.inherited.first() != head.as_ref().filter(|_| base > 0)
+        {
+            let before = std::mem::take(&mut indexed.inherited);
+            let key_at = |position| keys_from(copy, position as usize, 1).pop();
+            let unknown = head
+                .and(copy)
+                .and_then(|copy| self.index_inherited(id, copy, key_at, &mut indexed.inherited));
+            unknown.into_iter().for_each(want_manifest);
+            indexed.has_all_inherited = unknown.is_none();
+            before.into_iter().for_each(|key| self.release(key));
         }
         // A key stands for all that precedes it, so only the last needs checking. On disk, only a chunk's first shows.
         let stands = |own: &[KeyId]| {
@@ -213,13 +233,33 @@ impl Inner {
                 if indexed.own.is_empty() { 1 } else { STEP },
             );
             if more.is_empty() {
-                let hidden = copy.and_then(|copy| copy.on_disk_at(base + indexed.own.len() as u32));
-                hidden.into_iter().for_each(|(chunk, _)| manifests.want_for_index(id, chunk));
+                want_manifest(base + indexed.own.len() as u32);
                 break;
             }
-            more.iter().for_each(|key| self.acquire(*key));
+            more.iter().for_each(|key| _ = self.acquire(*key));
             indexed.own.extend(more);
         }
+    }
+
+    /// Adds to `entries` the first keys of inherited chunks until one is rare, and likewise the keys of the last crowded
+    /// chunk. Returns the position of a key that it needed and does not know.
+    fn index_inherited(
+        &mut self,
+        id: &SessionId,
+        copy: LocalCopy,
+        key_at: impl Fn(u32) -> Option<KeyId>,
+        entries: &mut Vec<KeyId>,
+    ) -> Option<u32> {
+        let mut is_rare = |key| !self.acquire(*entries.push_mut(key));
+        let mut crowded = 0..0;
+        for (chunk, _) in copy.chunks() {
+            if crowded.end == copy.inherited() || is_rare(chunk.first_key.within(&id.namespace)) {
+                break;
+            }
+            crowded = crowded.end..copy.inherited().min(crowded.end + chunk.blocks);
+        }
+        let stop = crowded.skip(1).find(|position| key_at(*position).is_none_or(&mut is_rare));
+        stop.filter(|position| key_at(*position).is_none())
     }
 
     fn set_head(&mut self, id: &SessionId, indexed: &mut Indexed, head: Option<KeyId>) {
@@ -235,10 +275,12 @@ impl Inner {
         head.into_iter().for_each(|head| _ = self.heads.entry(head).or_default().insert(id.clone()));
     }
 
-    fn acquire(&mut self, key: KeyId) {
+    /// Returns whether it is crowded.
+    fn acquire(&mut self, key: KeyId) -> bool {
         let entry = self.announced.entry(key).or_default();
         entry.uses += 1;
         self.news.extend((entry.uses == 1).then_some((key, true)));
+        entry.is_crowded
     }
 
     fn release(&mut self, key: KeyId) {

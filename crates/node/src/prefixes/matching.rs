@@ -34,10 +34,8 @@ use crate::store::Want;
 const MAX_MATCHES: usize = 3;
 /// Searches among more sessions than this wait for each other.
 const FEW_CANDIDATES: usize = 16;
-/// The most nodes that are asked at once.
+/// The most nodes that are asked before all that may have the next key.
 const MAX_ASKED: usize = 8;
-/// The most times that as many more are asked for one stretch of a prefix.
-const MAX_FURTHER_ROUNDS: usize = 8;
 /// The most matches that are tried for one stretch of a prefix.
 const MAX_CONFIRMATIONS: usize = 6;
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -439,14 +437,13 @@ impl Search<'_> {
         if self.listings.get(&self.len).is_some_and(|listing| listing.is_crowded) {
             nodes.extend(self.prefixes.crowd_at(self.key_at(self.len)).await.into_iter().rev());
         }
-        for _ in 0..MAX_FURTHER_ROUNDS {
-            nodes.retain(|node| !asked.contains(node));
-            if nodes.is_empty() || self.is_shed || self.is_full {
-                break;
-            }
-            let matches = self.ask(nodes.iter().copied(), &mut asked).await;
+        for most in [MAX_ASKED, usize::MAX] {
+            let matches = self.ask(nodes.iter().copied(), most, &mut asked).await;
             if self.follow_best(matches).await {
                 return true;
+            }
+            if self.is_shed || self.is_full {
+                break;
             }
         }
         false
@@ -466,7 +463,7 @@ impl Search<'_> {
             }
             is_crowded = listing.is_crowded;
             let nodes = listing.nodes.clone();
-            matches.extend(self.ask(nodes, asked).await);
+            matches.extend(self.ask(nodes, MAX_ASKED, asked).await);
             // A match on disk may reach beyond the position at which a fork begins.
             let further = matches.iter().filter(|found| found.blocks as usize > position);
             let ends = further.map(|found| (!found.is_on_disk, !found.is_guess, found.blocks as usize));
@@ -483,7 +480,7 @@ impl Search<'_> {
             // A parent may go further than the fork that was followed, and is indexed before it.
             let deepest_first =
                 self.listings.values().rev().flat_map(|listing| listing.nodes.iter().copied());
-            matches.extend(self.ask(Vec::from_iter(deepest_first), asked).await);
+            matches.extend(self.ask(Vec::from_iter(deepest_first), MAX_ASKED, asked).await);
         }
         matches
     }
@@ -528,10 +525,16 @@ impl Search<'_> {
         }
     }
 
-    async fn ask(&mut self, nodes: impl IntoIterator<Item = NodeId>, asked: &mut Vec<NodeId>) -> Vec<Match> {
+    /// Asks the first `most` of `nodes` that have not been `asked`.
+    async fn ask(
+        &mut self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        most: usize,
+        asked: &mut Vec<NodeId>,
+    ) -> Vec<Match> {
         let known = asked.len();
         for node in nodes {
-            if asked.len() < known + MAX_ASKED && !asked.contains(&node) {
+            if asked.len() - known < most && !asked.contains(&node) {
                 asked.push(node);
             }
         }

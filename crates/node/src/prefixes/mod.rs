@@ -34,6 +34,7 @@ mod stale;
 mod sweep;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use describer::Describer;
@@ -239,20 +240,21 @@ impl Prefixes {
 
     fn take_index_entries(&self, from: NodeId, epoch: u64, keys: Vec<(KeyId, bool)>) {
         let (mut hints, directory, mut crowded) =
-            (self.prefix_index.borrow_mut(), self.directory.machine(), Vec::new());
+            (self.prefix_index.borrow_mut(), self.directory.machine(), BTreeMap::<_, Vec<_>>::new());
         for (key, is_entry) in keys {
             let shard = directory.topology().shard_at(key.slot());
             let has_left =
                 shard.is_some_and(|shard| shard.owner != self.peers.me() && shard.token.epoch >= epoch);
             if !is_entry || has_left {
                 hints.remove(key, from);
-            } else if hints.add(key, from, epoch) {
-                crowded.push(key);
+            } else {
+                hints
+                    .add(key, from, epoch)
+                    .into_iter()
+                    .for_each(|node| crowded.entry(node).or_default().push(key));
             }
         }
-        if !crowded.is_empty() {
-            self.peers.tell(from, Question::Crowded(crowded));
-        }
+        crowded.into_iter().for_each(|(node, keys)| self.peers.tell(node, Question::Crowded(keys)));
     }
 
     async fn answer(self: Rc<Self>, from: NodeId, question: Question) -> Answer {

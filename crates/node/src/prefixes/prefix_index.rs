@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 use tensorkeel_core::{KeyId, NodeId, ShardConfig};
 
-/// The most nodes that a lookup names. Any further one finds the index entry crowded.
+/// The most nodes that a lookup names. With any further one, the index entry is crowded.
 const MAX_NAMED: usize = 4;
 
 /// For each index entry its nodes, the earliest first.
@@ -22,15 +22,18 @@ struct Hint {
 }
 
 impl PrefixIndex {
-    /// Returns whether a lookup of `key` leaves `node` out.
-    pub(super) fn add(&mut self, key: KeyId, node: NodeId, epoch: u64) -> bool {
+    /// Returns the nodes that have yet to hear that `key` is crowded.
+    pub(super) fn add(&mut self, key: KeyId, node: NodeId, epoch: u64) -> Vec<NodeId> {
         let hints = self.0.entry(key).or_default();
-        let rank = hints.iter().position(|hint| hint.node == node).unwrap_or_else(|| {
-            hints.push(Hint { node, epoch });
-            hints.len() - 1
-        });
-        hints[rank].epoch = epoch;
-        rank >= MAX_NAMED
+        match hints.iter_mut().find(|hint| hint.node == node) {
+            Some(known) => known.epoch = epoch,
+            None => hints.push(Hint { node, epoch }),
+        }
+        match hints.len().saturating_sub(MAX_NAMED) {
+            0 => Vec::new(),
+            1 => self.all(key),
+            _ => vec![node],
+        }
     }
 
     pub(super) fn remove(&mut self, key: KeyId, node: NodeId) {
@@ -64,7 +67,7 @@ impl PrefixIndex {
         });
     }
 
-    /// Another node owns `shard`. PrefixIndex for a later epoch stay, since their senders may know better.
+    /// Another node owns `shard`. Hints for a later epoch stay, since their senders may know better.
     pub(super) fn forget_shard(&mut self, shard: &ShardConfig) {
         let is_emptied = |_: &KeyId, hints: &mut SmallVec<[Hint; 1]>| {
             hints.retain(|hint| hint.epoch > shard.token.epoch);

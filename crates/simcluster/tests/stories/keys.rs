@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::random_range;
-use tensorkeel_client::Name;
 use tensorkeel_client::policy::{Action, Proposal};
+use tensorkeel_client::{Key, Name};
 use tensorkeel_core::engine::NodeStatus;
 use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, blocks, key, story};
 use tokio::time::sleep;
@@ -156,5 +156,68 @@ fn the_index_comes_to_have_exactly_the_listed_keys_whatever_is_lost_on_the_way()
             Ok(())
         })
         .await
+    });
+}
+
+/// Whether or not the prompt ends a chunk, and wherever the query ends.
+#[test]
+fn what_a_fork_has_inherited_is_found_after_its_parent_is_cut_although_many_hosts_have_the_prompt() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(7).arg("--spare-copies=never")).await;
+        for (first, cut) in [(0, 2), (1000, 1005), (2000, 2010)] {
+            let name = |host| format!("agent-{first}-{host}");
+            for host in 1..5 {
+                sim.cache(host).open(&name(host)).await?.append(blocks(first..first + 2)).await?;
+            }
+            let parent = sim.cache(0).open(&name(0)).await?;
+            parent.append(blocks(first..cut)).await?;
+            parent.append(blocks(cut..first + 10)).await?;
+            let child = sim.cache(5).fork(&name(0), &name(5), None).await?;
+            child.append(blocks(first + 500..first + 501)).await?;
+            parent.truncate(2).await?;
+            sim.rest(6).await;
+
+            for len in [10, 4] {
+                let keys = Vec::from_iter((first..first + len).map(key));
+                assert_eq!(sim.cache(6).prefix_len(&keys).await? as u64, len, "cut at {cut}");
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Each host has written the prompt in bytes of its own, so only one has the versions that are asked for.
+#[test]
+fn a_search_finds_the_one_of_eighty_hosts_whose_session_will_do() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(80).arg("--spare-copies=never")).await;
+        for host in 0..80 {
+            let own: Vec<(Key, bytes::Bytes)> = vec![(key(0), vec![host as u8; 64].into())];
+            sim.cache(host).open(&format!("agent-{host}")).await?.append(own).await?;
+        }
+        let version = sim.cache(4).read("agent-4").await?.get(0).unwrap().version();
+
+        assert_eq!(sim.cache(0).resolve_exact(&[key(0)], &[version]).await?.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_search_that_goes_beyond_a_prompt_does_not_ask_every_host_that_has_written_it() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(24).arg("--spare-copies=never")).await;
+        for host in 0..24 {
+            sim.cache(host).open(&format!("agent-{host}")).await?.append(blocks(0..60)).await?;
+            sim.rest(1).await;
+        }
+        // A question to a host has the whole query, and a lookup only a hash of each key.
+        let new = (0..40).map(|number| Key::new(&[number; 200]).unwrap());
+        let keys = Vec::from_iter((0..60).map(key).chain(new));
+
+        let search = async { assert_eq!(sim.cache(23).prefix_len(&keys).await.unwrap(), 60) };
+        let sent = sim.work_during(search).await.sent["Prefixes"].bytes;
+
+        assert!(sent < 8 * 40 * 200, "{sent} bytes");
+        Ok(())
     });
 }
