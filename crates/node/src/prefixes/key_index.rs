@@ -93,6 +93,11 @@ impl KeyIndex {
         places
     }
 
+    /// Whether a published hint leads from `key` to `chain`.
+    pub(super) fn has_published(&self, key: KeyId, chain: KeyId) -> bool {
+        self.table.get(Fingerprint::of(key)).iter().any(|place| place.chain == chain)
+    }
+
     /// How many published hints this node keeps.
     pub(super) fn len(&self) -> usize {
         self.table.len()

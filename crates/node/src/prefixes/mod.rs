@@ -104,7 +104,7 @@ impl Prefixes {
         let forwarding = Forwarding::new(peers.clone());
         let publisher = Publisher::start(directory.clone(), peers.clone());
         let describer = Describer::start(directory.clone(), store.clone(), sessions.clone());
-        spawn_local(sweep::sweep(directory.clone(), sessions.standings.clone()));
+        spawn_local(sweep::sweep(directory.clone(), key_index.clone(), sessions.standings.clone()));
         let manifests = Rc::new(Manifests::default());
         let index_entries = IndexEntries::new(directory.clone(), peers.clone(), manifests.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();

@@ -221,3 +221,17 @@ fn a_search_that_goes_beyond_a_prompt_does_not_ask_every_host_that_has_written_i
         Ok(())
     });
 }
+
+#[test]
+fn nobody_is_asked_about_the_links_of_living_chains() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        for turn in 1..30 {
+            sim.cache(0).put(blocks(0..2 * turn)).await?;
+        }
+        sim.rest(5).await;
+
+        assert!(!sim.work_during(sim.rest(20)).await.sent.contains_key("Chains"));
+        Ok(())
+    });
+}
