@@ -44,7 +44,7 @@ class Client:
         model: str,
         version: str,
         source: tuple[Source, list[NewTensor]],
-        writer: tuple[int, int, str] | None,
+        options: tuple[tuple[int, int, str] | None, str | None],
         progress: OnProgress | None,
         timeout: float | None,
     ) -> Call[dict[str, Any]]: ...

@@ -57,6 +57,7 @@ class Client(ClientHandle):
         version: str,
         source: Source,
         *,
+        base: str | None = None,
         writer: int | None = None,
         writers: int | None = None,
         attempt: str | None = None,
@@ -71,11 +72,14 @@ class Client(ClientHandle):
         progress, not the whole. After any failure the same call resumes. Raises `Conflict` if the version
         holds or held other contents, and `Full` or `Unavailable` if two hosts cannot take it.
 
+        With ``base``, an earlier version or an alias, only the values that differ from it are sent and saved.
+        The version is the same either way, and outlasts its base. Raises `Miss` if there is no such base.
+
         ``writers`` processes can each give a part of one version, with their own ``writer`` from 0 and the
         same ``attempt``. Each returns once the whole is saved. A restarted trainer names a new attempt.
         """
-        who = writer_of(writer, writers, attempt)
-        return self._native.publish(model, version, split(source), who, progress, timeout).wait()
+        options = writer_of(writer, writers, attempt), base
+        return self._native.publish(model, version, split(source), options, progress, timeout).wait()
 
     def models(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """Every version of every model, with its aliases. An unfinished upload has ``saved`` false.

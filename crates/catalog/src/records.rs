@@ -10,7 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::weights::{
-    Model, Moment, PlacementGroup, PlacementGroupId, Retirement, Upload, UploadId, UploadState, VersionName,
+    Blob, Delta, DeltaStep, Hash, Model, Moment, PlacementGroup, PlacementGroupId, Retirement, Upload,
+    UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{
     ConfigId, DriveGroup, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols,
@@ -271,10 +272,10 @@ impl Record for Upload {
 
 impl Record for PlacementGroup {
     type Head = stored::PlacementGroup;
-    type Tail = ();
+    type Tail = stored::PlacementGroupTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { id: PlacementGroupId { upload, index }, stamp, blobs, holders } = self;
+        let Self { id: PlacementGroupId { upload, index }, stamp, blobs, deltas, holders } = self;
         let head = stored::PlacementGroup {
             upload: upload.0,
             index: *index,
@@ -282,17 +283,43 @@ impl Record for PlacementGroup {
             blobs: blobs.iter().map(|&blob| blob.into()).collect(),
             holders: holders.iter().map(store_node).collect(),
         };
-        (head, ())
+        (head, stored::PlacementGroupTail { deltas: deltas.iter().map(store_delta).collect() })
     }
 
-    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+    fn load(head: Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
         Ok(Self {
             id: PlacementGroupId { upload: UploadId(head.upload), index: head.index },
             stamp: head.stamp,
             blobs: head.blobs.into_iter().map(Into::into).collect(),
+            deltas: tail.deltas.into_iter().map(load_delta).collect::<Result<_, _>>()?,
             holders: head.holders.into_iter().map(load_node).collect(),
         })
     }
+}
+
+fn store_delta(Delta { root, steps }: &Delta) -> stored::Delta {
+    let row = |DeltaStep { patch, result }: &DeltaStep| (patch.hash.0.to_vec(), patch.len, result.0.to_vec());
+    let (patches, patch_lens, results) = steps.iter().map(row).collect();
+    stored::Delta { root: root.hash.0.to_vec(), len: root.len, patches, patch_lens, results }
+}
+
+fn load_delta(
+    stored::Delta { root, len, patches, patch_lens, results }: stored::Delta,
+) -> Result<Delta, Unreadable> {
+    if [patch_lens.len(), results.len()] != [patches.len(); 2] {
+        return Err(Unreadable::malformed("the columns of a delta differ in length"));
+    }
+    let hash = |bytes: &[u8]| bytes.try_into().map(Hash).map_err(Unreadable::malformed);
+    let step = |row: usize| {
+        Ok(DeltaStep {
+            patch: Blob { hash: hash(&patches[row])?, len: patch_lens[row] },
+            result: hash(&results[row])?,
+        })
+    };
+    Ok(Delta {
+        root: Blob { hash: hash(&root)?, len },
+        steps: (0..patches.len()).map(step).collect::<Result<_, Unreadable>>()?,
+    })
 }
 
 /// The outcome of checking stored names.

@@ -181,12 +181,21 @@ impl Catalog {
         placement_group: &PlacementGroup,
         holders: &[Member],
     ) -> Result<bool> {
+        self.replace_placement_group(upload, placement_group, placement_group, holders).await
+    }
+
+    /// The same for holders that have the shards of `placement_group` in the files of `contents`.
+    pub async fn replace_placement_group(
+        &self,
+        upload: &Upload,
+        placement_group: &PlacementGroup,
+        contents: &PlacementGroup,
+        holders: &[Member],
+    ) -> Result<bool> {
+        assert!(contents.id == placement_group.id && contents.shards().eq(placement_group.shards()));
         let ids = holders.iter().map(|member| member.id).collect();
-        let after = PlacementGroup {
-            stamp: rand::random_range(1..=u64::MAX),
-            holders: ids,
-            ..placement_group.clone()
-        };
+        let after =
+            PlacementGroup { stamp: rand::random_range(1..=u64::MAX), holders: ids, ..contents.clone() };
         let (key, upload_key) = (self.keys.placement_group(placement_group.id), self.keys.upload(upload.id));
 
         let same = match placement_group.stamp {

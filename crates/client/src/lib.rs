@@ -50,7 +50,7 @@ pub use cache::Cache;
 pub use client::{Client, DEFAULT_TIMEOUT};
 #[cfg(feature = "fuzzing")]
 pub use publish::check_safetensors;
-pub use publish::{NewTensor, Progress, Published, Source, Stage};
+pub use publish::{NewTensor, Progress, PublishOptions, Published, Source, Stage};
 pub use safetensors::Dtype;
 pub use session::{Committed, Position, Provisional, Session};
 pub use stream::Stream;

@@ -7,6 +7,7 @@ mod files;
 mod live;
 mod machines;
 mod packing;
+mod patches;
 mod script;
 mod sockets;
 mod stored;
@@ -27,6 +28,7 @@ pub fn run(target: &str, input: &[u8]) {
         "files" => files::run(input),
         "stored" => stored::run(input),
         "packing" => packing::run(input),
+        "patches" => patches::run(input),
         other => panic!("there is no target called {other}"),
     }
 }

@@ -8,7 +8,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyMapping, PyString};
 use serde_json::{Value, json};
-use tensorkeel_client::{Bytes, Name, NewTensor, Progress, Source, Writer};
+use tensorkeel_client::{Bytes, Name, NewTensor, Progress, PublishOptions, Source, Writer};
 use tensorkeel_core::weights::{Upload, UploadState};
 
 use crate::arguments::{Count, Timeout, bytes_of};
@@ -26,15 +26,16 @@ impl Client {
         model: String,
         version: String,
         source: (Bound<'_, PyAny>, Vec<GivenTensor<'_>>),
-        writer: Option<(Count, Count, String)>,
+        options: (Option<(Count, Count, String)>, Option<String>),
         progress: Option<Py<PyAny>>,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let (client, (source, borrowed)) = (self.within(timeout)?, source_of(&source.0, source.1)?);
+        let (writer, base) = options;
         let writer = writer.map(|(Count(index), Count(count), attempt)| {
             Name::new(&attempt).map(|attempt| Writer { index, count, attempt })
         });
-        let writer = writer.transpose().or_raise()?;
+        let options = PublishOptions { writer: writer.transpose().or_raise()?, base };
         let (abort, aborted) = oneshot::channel();
         let mut abort = Some(abort);
         // A call is polled by the thread that made it, so the callback runs there too.
@@ -46,7 +47,7 @@ impl Client {
             }
         };
         let publish = async move {
-            let publishing = Box::pin(client.publish_as(writer, &model, &version, source, observer));
+            let publishing = Box::pin(client.publish_as(options, &model, &version, source, observer));
             let published = match select(aborted, publishing).await {
                 Either::Left((Ok(error), _)) => return Err(error),
                 Either::Left((Err(_), publishing)) => publishing.await,

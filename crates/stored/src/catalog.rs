@@ -196,6 +196,34 @@ pub struct ModelTail {
     pub save_generations: Vec<u64>,
 }
 
+/// The tail of a [`PlacementGroup`].
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct PlacementGroupTail {
+    /// Its shards that are not saved whole.
+    #[prost(message, repeated, tag = "1")]
+    pub deltas: Vec<Delta>,
+}
+
+/// A shard as a root and patches. The columns have a row for each patch, oldest first.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct Delta {
+    /// The root's hash.
+    #[prost(bytes, tag = "1")]
+    pub root: Vec<u8>,
+    /// Its length, which is the shard's too.
+    #[prost(uint64, tag = "2")]
+    pub len: u64,
+    /// The patch's hash.
+    #[prost(bytes, repeated, tag = "3")]
+    pub patches: Vec<Vec<u8>>,
+    /// Its length.
+    #[prost(uint64, repeated, tag = "4")]
+    pub patch_lens: Vec<u64>,
+    /// The hash of what it makes.
+    #[prost(bytes, repeated, tag = "5")]
+    pub results: Vec<Vec<u8>>,
+}
+
 /// The tail of a [`Backup`].
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct BackupTail {

@@ -41,6 +41,7 @@ class Client(ClientHandle):
         version: str,
         source: Source,
         *,
+        base: str | None = None,
         writer: int | None = None,
         writers: int | None = None,
         attempt: str | None = None,
@@ -48,8 +49,8 @@ class Client(ClientHandle):
         timeout: float | None = None,
     ) -> dict[str, Any]:
         """See `tensorkeel.Client.publish`."""
-        who = writer_of(writer, writers, attempt)
-        return await complete(self._native.publish(model, version, split(source), who, progress, timeout))
+        options = writer_of(writer, writers, attempt), base
+        return await complete(self._native.publish(model, version, split(source), options, progress, timeout))
 
     async def models(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """See `tensorkeel.Client.models`."""

@@ -1,9 +1,11 @@
 //! Publishing a version of a model.
 //!
 //! The source is read twice. The first pass hashes it, which tells the node what is saved already, by an earlier
-//! version or an interrupted attempt. The second sends only the shards that no holder has.
+//! version or an interrupted attempt. The second sends only the shards that no holder has. With a base, a pass
+//! between the two makes patches, which the node may take in place of their shards.
 
 mod header;
+mod patches;
 mod source;
 mod tensor;
 
@@ -16,11 +18,12 @@ use std::io;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step, Writer, socket_beside};
-use tensorkeel_core::weights::{Blob, BlobHasher, Manifest, Shard, Upload};
+use tensorkeel_core::weights::{Blob, BlobHasher, ChunkHashes, Manifest, Shard, Upload};
 use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
+use self::patches::Base;
 use self::source::Entry;
 pub use self::source::Source;
 pub use self::tensor::NewTensor;
@@ -30,12 +33,21 @@ use crate::Client;
 const HASHED_AT_ONCE: usize = 4;
 const PIECES_AHEAD: usize = 16;
 
+/// What a publish may be told beside its source.
+#[derive(Debug, Clone, Default)]
+pub struct PublishOptions {
+    /// Which writer this is, if there are several. The source is then its part of the version, which may be empty.
+    pub writer: Option<Writer>,
+    /// A version or an alias of the same model. Of a shard that differs little from it, only the changes are saved.
+    pub base: Option<String>,
+}
+
 /// A version that is saved.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Published {
     /// Its record.
     pub upload: Upload,
-    /// How many bytes of its shards had to be sent. The holders already had the rest.
+    /// How many bytes of its shards, or of their patches, had to be sent. The holders already had the rest.
     pub sent_bytes: u64,
 }
 
@@ -90,27 +102,29 @@ impl Client {
         source: Source,
         observer: impl FnMut(Progress) + Send,
     ) -> Result<Published> {
-        self.publish_as(None, model, version, source, observer).await
+        self.publish_as(PublishOptions::default(), model, version, source, observer).await
     }
 
-    /// As [`Self::publish_with`]. For a `writer`, `source` is its part of the version, which may be empty.
+    /// As [`Self::publish_with`], with `options`. A base that is not saved is an [`Error::Miss`].
     ///
     /// Each writer returns once the whole version is saved. Several may give the same shard, with the same contents.
     /// One that gives up gets [`Error::Unconfirmed`], since the others may still finish.
     pub async fn publish_as(
         &self,
-        writer: Option<Writer>,
+        options: PublishOptions,
         model: &str,
         version: &str,
         source: Source,
         observer: impl FnMut(Progress) + Send,
     ) -> Result<Published> {
+        let PublishOptions { writer, base } = options;
         writer.iter().try_for_each(Writer::check)?;
         let writer = writer.filter(|writer| writer.count > 1);
         let is_joint = writer.is_some();
         let manifest_of =
             |shards: Vec<Shard>| (!is_joint || !shards.is_empty()).then(|| Manifest::new(shards)).transpose();
         let (model, version) = (model.parse()?, version.parse()?);
+        let base = base.as_deref().map(str::parse).transpose()?;
         let deadline = self.deadline();
         let entries = deadline.bound("listing the source", source.list(deadline.timeout)).await??;
         // Names and counts are checked before the long part.
@@ -121,16 +135,31 @@ impl Client {
         let total_bytes = manifest_of(entries.iter().map(unhashed).collect())?.map_or(0, |it| it.bytes());
         let meter = Mutex::new((Progress { stage: Stage::Hashing, done_bytes: 0, total_bytes }, observer));
         let publisher = Publisher { client: self, meter };
+        let base = match base {
+            Some(base) => Base::find(self, &model, &version, base).await?,
+            None => None,
+        };
 
         let hashing = stream::iter(entries.clone()).map(|entry| publisher.hash(entry));
-        let shards: Vec<Shard> = hashing.buffered(HASHED_AT_ONCE).try_collect().await?;
-        let entries = shards.iter().map(|shard| shard.blob).zip(entries).collect();
+        let hashed: Vec<_> = hashing.buffered(HASHED_AT_ONCE).try_collect().await?;
+        let shards =
+            hashed.iter().map(|(entry, it)| Shard { name: entry.name.clone(), blob: it.blob() }).collect();
+        let mut entries: HashMap<_, _> =
+            hashed.iter().map(|(entry, it)| (it.blob(), entry.clone())).collect();
+        let mut patches = Vec::new();
+        if let Some(base) = base {
+            for (offered, bytes) in base.patches(&hashed).await {
+                entries.insert(offered.patch, entries[&offered.shard].replaced_by(bytes));
+                patches.push(offered);
+            }
+        }
         let offer = Offer {
             protocol: self.connection(self.deadline()).await?.welcome.protocol,
             model,
             version,
             manifest: manifest_of(shards)?.map(|it| it.encode()).unwrap_or_default().into(),
             writer,
+            patches,
         };
 
         let mut confirmed = false;
@@ -160,7 +189,7 @@ impl Drop for Connection {
 }
 
 impl<F: FnMut(Progress)> Publisher<'_, F> {
-    async fn hash(&self, entry: Entry) -> Result<Shard> {
+    async fn hash(&self, entry: Entry) -> Result<(Entry, ChunkHashes)> {
         self.client.deadline().bound("reading the source", header::check(&entry)).await??;
         let (mut pieces, mut hasher) = (entry.pieces(PIECES_AHEAD / HASHED_AT_ONCE), BlobHasher::default());
         while let Some(piece) =
@@ -174,7 +203,7 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
             hasher = blocking(update).await;
             self.advance(Stage::Hashing, |done| done + len);
         }
-        Ok(Shard { name: entry.name, blob: hasher.finish().blob() })
+        Ok((entry, hasher.finish()))
     }
 
     /// Does as the node says. `confirmed` is set once the version may have become visible.

@@ -85,6 +85,11 @@ impl Source {
 }
 
 impl Entry {
+    /// Other bytes that stand for the same shard.
+    pub(super) fn replaced_by(&self, bytes: Bytes) -> Self {
+        Self { name: self.name.clone(), len: bytes.len() as u64, origin: Origin::Memory(Bytes::new(), bytes) }
+    }
+
     /// All of it, with up to `ahead` pieces being read at once.
     pub(super) fn pieces(&self, ahead: usize) -> impl Stream<Item = Result<Bytes>> + Unpin + use<> {
         let entry = self.clone();

@@ -161,7 +161,9 @@ impl Request {
                 | Self::Inspect(_)
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
-                | Self::Weights(WeightsRequest::Open(_) | WeightsRequest::Await(_))
+                | Self::Weights(
+                    WeightsRequest::Open(_) | WeightsRequest::Describe(..) | WeightsRequest::Await(_)
+                )
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })
                 | Self::Policy(PolicyRequest::List | PolicyRequest::Observe | PolicyRequest::Log)

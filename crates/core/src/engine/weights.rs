@@ -13,6 +13,8 @@ use crate::{Error, Name};
 pub enum WeightsRequest {
     /// Pins room for some shards and starts to load them. Answered by [`WeightsResponse::Opened`].
     Open(Selection),
+    /// Lists a version's shards, and loads none. Answered by [`WeightsResponse::Described`].
+    Describe(ModelName, VersionName),
     /// Waits for shards that the caller has pinned. Answered by [`WeightsResponse::Places`].
     Await(Vec<Blob>),
     /// Has nodes keep some shards in memory, also across their restarts. Repeating it changes nothing.
@@ -40,6 +42,8 @@ pub struct Selection {
 pub enum WeightsResponse {
     /// The shards are pinned, and some may still be arriving.
     Opened(Opened),
+    /// The version's own name, and all its shards.
+    Described(VersionName, Vec<Shard>),
     /// Where each shard lies in the arena, whole and verified.
     Places(Vec<Vec<Piece>>),
     /// How each node stands.

@@ -46,6 +46,18 @@ impl Blob {
         (range.end - range.start) as usize
     }
 
+    /// The chunks that `range` touches, each with the part of it that is meant. `None` if it reaches past the end.
+    pub fn spans(self, range: Range<u64>) -> Option<impl Iterator<Item = (usize, Range<usize>)>> {
+        let Range { start, end } = range;
+        let span = move |index| {
+            let chunk = self.chunk_range(index);
+            let within = |at: u64| (at.clamp(chunk.start, chunk.end) - chunk.start) as usize;
+            (index, within(start)..within(end))
+        };
+        let indexes = start as usize / CHUNK_BYTES..(end as usize).div_ceil(CHUNK_BYTES);
+        (start <= end && end <= self.len).then(|| indexes.map(span))
+    }
+
     /// The hash that `bytes` have as the chunk `index`. That of an only chunk is the blob's own.
     pub fn chunk_hash(&self, index: usize, bytes: &[u8]) -> Hash {
         match self.chunks() {

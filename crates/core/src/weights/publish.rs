@@ -9,13 +9,14 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, MAX_MANIFEST_BYTES, ModelName, Upload, VersionName};
+use super::{Blob, MAX_MANIFEST_BYTES, MAX_SHARDS, ModelName, Upload, VersionName};
 use crate::{Error, Name, Protocol, Result};
 
 /// The most processes that publish one version together.
 pub const MAX_WRITERS: u32 = 1024;
 /// The longest frame on a publisher's connection.
-pub const MAX_FRAME_BYTES: usize = MAX_MANIFEST_BYTES as usize + 1024;
+pub const MAX_FRAME_BYTES: usize =
+    MAX_MANIFEST_BYTES as usize + MAX_SHARDS * size_of::<OfferedPatch>() + 1024;
 
 /// Where the node that serves engines on `socket` listens for publishers.
 pub fn socket_beside(socket: &Path) -> PathBuf {
@@ -37,6 +38,19 @@ pub struct Offer {
     pub manifest: Bytes,
     /// Which writer this is, if there are several.
     pub writer: Option<Writer>,
+    /// What the node may ask for in place of some shards.
+    pub patches: Vec<OfferedPatch>,
+}
+
+/// A [patch](super::patch) that a publisher has made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferedPatch {
+    /// A shard of an earlier version.
+    pub base: Blob,
+    /// The patch itself.
+    pub patch: Blob,
+    /// What the two are said to make.
+    pub shard: Blob,
 }
 
 /// One of the processes that publish a version together, each with some of its shards.

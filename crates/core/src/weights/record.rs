@@ -1,12 +1,12 @@
 //! What the metadata store records about weights. Copies in memory never appear here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, ModelName, VersionName};
+use super::{Blob, Delta, ModelName, VersionName};
 use crate::{NodeId, NodeKey};
 
 /// A model's versions and aliases. It is one record, so that every change to it is atomic.
@@ -170,10 +170,32 @@ pub struct PlacementGroup {
     /// Drawn afresh for every write of this record, which so voids all receipts that were gathered before.
     /// Zero means that it has never been written.
     pub stamp: u64,
-    /// The shards' contents. Every holder has the upload's manifest as well.
+    /// The shards that are saved whole. Every holder has the upload's manifest as well.
     pub blobs: Vec<Blob>,
+    /// The other shards. Their roots and patches are files of this group, whichever others have them too.
+    pub deltas: Vec<Delta>,
     /// The processes that vouched for a copy. One that has since restarted no longer counts.
     pub holders: Vec<NodeId>,
+}
+
+impl PlacementGroup {
+    /// The contents of all its shards.
+    pub fn shards(&self) -> impl Iterator<Item = Blob> + Clone {
+        self.blobs.iter().copied().chain(self.deltas.iter().map(Delta::shard))
+    }
+
+    /// What a holder must have of it, each once.
+    pub fn files(&self) -> impl Iterator<Item = Blob> + Clone {
+        let mut seen = BTreeSet::new();
+        let all = self.blobs.iter().copied().chain(self.deltas.iter().flat_map(Delta::files));
+        all.filter(move |&blob| self.deltas.is_empty() || seen.insert(blob))
+    }
+
+    /// The same with every shard saved whole.
+    #[must_use]
+    pub fn without_deltas(&self) -> Self {
+        Self { blobs: self.shards().collect(), deltas: Vec::new(), holders: self.holders.clone(), ..*self }
+    }
 }
 
 /// Names a placement group.
@@ -200,6 +222,11 @@ pub struct Located {
 }
 
 impl Located {
+    /// The shards that are not saved whole.
+    pub fn deltas(&self) -> impl Iterator<Item = &Delta> {
+        self.placement_groups.iter().flat_map(|placement_group| &placement_group.deltas)
+    }
+
     /// Every node that holds some of it. Each of them has the manifest.
     pub fn holders(&self) -> Vec<NodeKey> {
         let mut keys: Vec<_> = self

@@ -197,8 +197,8 @@ impl LastCopies {
         let Some((upload, record)) = recorded else { return self.saves.order_unrecorded(id) };
         // A part that is not listed was still arriving, and has earned no receipt.
         let is_listed = record.holders.iter().any(|holder| holder.key == me.key);
-        let has = |blob| disk.has(blob);
-        let counts = if is_listed { record.blobs.iter().any(has) } else { record.blobs.iter().all(has) };
+        let has = |blob| disk.has(&blob);
+        let counts = if is_listed { record.files().any(has) } else { record.files().all(has) };
         counts.then(|| self.saves.order(upload, record, [me.key]))
     }
 

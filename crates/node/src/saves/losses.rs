@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tensorkeel_catalog::{Census, Shipment};
-use tensorkeel_core::weights::{Blob, PlacementGroup, Upload, UploadId};
+use tensorkeel_core::weights::{Blob, Delta, PlacementGroup, Upload, UploadId};
 use tensorkeel_core::{NodeId, NodeKey, Result};
 use tokio::time::timeout;
 
@@ -23,7 +23,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The saved versions that cannot be loaded from any disk.
 #[derive(Default)]
 pub(crate) struct Losses {
-    /// Those with blobs that no member has, and those blobs.
+    /// Those with blobs that no member has, and those blobs with the shards that are made of them.
     pub(crate) lost: Vec<(Upload, BTreeSet<Blob>)>,
     /// How many others have blobs that only silent members may have.
     pub(crate) unreachable: u64,
@@ -94,7 +94,12 @@ impl<'a> Inquiry<'a> {
             may_have_manifest |= !blobs.remove(&upload.manifest) || is_in_doubt;
             match is_in_doubt {
                 true => is_unreachable |= !blobs.is_empty(),
-                false => lost.extend(blobs),
+                false => {
+                    let broken =
+                        placement_group.deltas.iter().filter(|it| it.files().any(|it| blobs.contains(&it)));
+                    lost.extend(broken.map(Delta::shard));
+                    lost.extend(blobs);
+                }
             }
         }
         lost.extend((!may_have_manifest && !placement_groups.is_empty()).then_some(upload.manifest));

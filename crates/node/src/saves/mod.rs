@@ -44,7 +44,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
-pub(crate) use self::disk::{BlobFile, Disk};
+pub(crate) use self::disk::{Disk, ShardFile};
 use self::idle_uploads::IdleUploads;
 pub(crate) use self::last_copies::LastCopies;
 use self::models::{Models, within};
@@ -197,7 +197,7 @@ impl Saves {
             let placement_groups = saved.iter().flat_map(|shipment| &shipment.placement_groups);
             let needed =
                 placement_groups.filter(|it| held.contains(&it.id) && self.may_be_needed(it, &hosts));
-            shards += needed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
+            shards += needed.map(|placement_group| placement_group.shards().count() as u64).sum::<u64>();
         }
         // No other version with the same files releases them. That may be deleted, now or in a newer backup.
         let shards_of = |id| self.disk().blobs_of(id).len().saturating_sub(1) as u64;
@@ -221,7 +221,7 @@ impl Saves {
         // A disk that hangs can neither give nor delete anything, and its drain must end.
         let is_written_off = || disk.is_hung() && hosts.counted(placement_group).len() == COPIES;
         placement_group.holders.iter().any(|id| id.key == me)
-            || (placement_group.blobs.iter().any(|blob| disk.has(blob)) && !is_written_off())
+            || (placement_group.files().any(|blob| disk.has(&blob)) && !is_written_off())
     }
 
     fn me(&self) -> Option<Member> {
@@ -246,20 +246,16 @@ impl Saves {
         placement_group: &PlacementGroup,
         likely: impl IntoIterator<Item = NodeKey>,
     ) -> Keep {
-        let own = placement_group.blobs.iter().copied().filter(|&blob| blob != upload.manifest);
-        Keep {
-            placement_group: placement_group.id,
-            blobs: [upload.manifest].into_iter().chain(own).collect(),
-            sources: self
-                .processes(likely.into_iter().chain(placement_group.holders.iter().map(|id| id.key))),
-            supplied: false,
-        }
+        let own = placement_group.files().filter(|&blob| blob != upload.manifest);
+        let sources =
+            self.processes(likely.into_iter().chain(placement_group.holders.iter().map(|id| id.key)));
+        Keep::new(placement_group.id, [upload.manifest].into_iter().chain(own).collect(), sources)
     }
 
     /// An order to hold what this node has of a placement group whose record is unknown, unless that is just a manifest.
     fn order_unrecorded(&self, placement_group: PlacementGroupId) -> Option<Keep> {
         let (blobs, sources) = (self.disk().blobs_of(placement_group), vec![self.replica_writer.me]);
-        (blobs.len() > 1).then_some(Keep { placement_group, blobs, sources, supplied: false })
+        (blobs.len() > 1).then_some(Keep::new(placement_group, blobs, sources))
     }
 
     /// What `node` has of the blobs of `order`, if it answers.

@@ -1,10 +1,11 @@
 //! What a holder is asked to keep, by whom, and why it may refuse.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::{Blob, PlacementGroupId};
+use tensorkeel_core::weights::{Blob, Delta, PlacementGroupId};
 
 /// An order to hold a placement group.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -14,8 +15,17 @@ pub(super) struct Keep {
     pub(super) blobs: Vec<Blob>,
     /// Nodes that may have them, best first.
     pub(super) sources: Vec<NodeId>,
-    /// Whether [`Asker::supply`] may be called.
-    pub(super) supplied: bool,
+    /// Those for which [`Asker::supply`] may be called.
+    pub(super) supplied: BTreeSet<Blob>,
+    /// Deltas among them that nobody has rebuilt yet. There is no receipt unless each makes its shard.
+    pub(super) unproven: Vec<Delta>,
+}
+
+impl Keep {
+    /// An order whose asker has no bytes.
+    pub(super) fn new(placement_group: PlacementGroupId, blobs: Vec<Blob>, sources: Vec<NodeId>) -> Self {
+        Self { placement_group, blobs, sources, supplied: BTreeSet::new(), unproven: Vec::new() }
+    }
 }
 
 /// What a node says of the blobs of an order, from its index. It reads no file for that.

@@ -145,5 +145,5 @@ impl Partners {
 }
 
 fn bytes_of(placement_group: &PlacementGroup) -> u64 {
-    placement_group.blobs.iter().map(|blob| blob.len).sum()
+    placement_group.files().map(|blob| blob.len).sum()
 }

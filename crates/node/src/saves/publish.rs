@@ -16,14 +16,15 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::Shipment;
-use tensorkeel_core::weights::publish::{MAX_WRITERS, Offer};
+use tensorkeel_core::weights::publish::{MAX_WRITERS, Offer, OfferedPatch};
 use tensorkeel_core::weights::{
-    Blob, Manifest, Model, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
+    Blob, Delta, Manifest, Model, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
     VersionName,
 };
 use tensorkeel_core::{Error, Member, NodeId, Protocols, Result};
 use tensorkeel_protocol::saving::{
-    COPIES, Edit, Hosts, Part, Planned, Safeguard, Share, plan_placement_groups,
+    CONCURRENT_PLACEMENT_GROUPS, COPIES, Edit, Forms, Hosts, Part, Planned, Safeguard, Share,
+    plan_placement_groups,
 };
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -32,14 +33,12 @@ use tracing::{debug, info, warn};
 
 use super::feed::Feed;
 use super::models::failed;
-use super::order::{Asker, Keep, Refusal};
+use super::order::{Asker, Refusal};
 use super::{Saves, blocking};
 use crate::engines::Listener;
 
 /// Further publishers wait to be accepted.
 const MAX_PUBLISHERS: usize = 16;
-/// While one placement group arrives from the publisher, the ones before it travel on to their second holder.
-const CONCURRENT_PLACEMENT_GROUPS: usize = 4;
 const MAX_ROUNDS: usize = 64;
 /// The wait after a round that went wrong, in which this node's list of members can catch up.
 const SETBACK_PAUSE: Duration = Duration::from_millis(100);
@@ -98,14 +97,17 @@ async fn publish(
     seats: &Seats,
     seat: OwnedSemaphorePermit,
 ) -> Result<Upload> {
-    let Offer { protocol, model, version, manifest, writer } = offer;
+    let Offer { protocol, model, version, manifest, writer, patches } = offer;
     if !Protocols::OURS.contains(protocol) {
         return Err(Error::Invalid(format!("the node speaks {}, not {}", Protocols::OURS, protocol.0)));
     }
     let (is_empty, manifest) = (manifest.is_empty(), blocking(move || Manifest::decode(&manifest)).await);
     let Some(writer) = writer else {
         let share = Share { manifest: manifest?, others: BTreeSet::new() };
-        return Publish::begin(saves, feed, &model, &version, share, (0, 1)).await?.finish(None).await;
+        return Publish::begin(saves, feed, &model, &version, share, (0, 1), patches)
+            .await?
+            .finish(None)
+            .await;
     };
     // Otherwise the writers that wait would keep out those for which they wait.
     drop(seat);
@@ -118,7 +120,7 @@ async fn publish(
     writer.check()?;
     let part = Part { model, version, writer, shards, done_bytes: 0 };
     let share = saves.writers.meet(saves, &part, feed.clone()).await?;
-    let begin = Publish::begin(saves, feed.clone(), &part.model, &part.version, share, place);
+    let begin = Publish::begin(saves, feed.clone(), &part.model, &part.version, share, place, patches);
     tokio::select! {
         outcome = async { begin.await?.finish(Some(&seats.working)).await } => outcome,
         never = saves.writers.stay(&part, feed) => never,
@@ -134,6 +136,9 @@ struct Publish<'a> {
     place: (u32, u32),
     /// The placement groups of the model's other versions.
     earlier: Vec<PlacementGroup>,
+    patches: Vec<OfferedPatch>,
+    /// All that the publisher can be asked for.
+    supplies: BTreeSet<Blob>,
     /// Placement groups for which this publish has had receipts.
     verified: RefCell<BTreeSet<PlacementGroupId>>,
     /// Processes that have failed this publish, and are not asked again.
@@ -152,6 +157,7 @@ impl<'a> Publish<'a> {
         version: &VersionName,
         share: Share,
         place: (u32, u32),
+        patches: Vec<OfferedPatch>,
     ) -> Result<Self> {
         let keeper = feed.clone();
         let (blob, share) = blocking(move || (keeper.keep_manifest(share.manifest.encode()), share)).await;
@@ -183,7 +189,23 @@ impl<'a> Publish<'a> {
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
         let (verified, refusals, no_room, first_copy) = Default::default();
-        Ok(Self { saves, feed, upload, share, place, earlier, verified, refusals, no_room, first_copy })
+        let own =
+            share.manifest.shards().iter().map(|shard| shard.blob).filter(|it| !share.others.contains(it));
+        let supplies = own.chain(patches.iter().map(|it| it.patch)).chain([blob]).collect();
+        Ok(Self {
+            saves,
+            feed,
+            upload,
+            share,
+            place,
+            earlier,
+            patches,
+            supplies,
+            verified,
+            refusals,
+            no_room,
+            first_copy,
+        })
     }
 
     /// A publisher that has no seat takes one of `seats` while it saves.
@@ -228,7 +250,7 @@ impl<'a> Publish<'a> {
     fn awaits_others(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> bool {
         let sound = placement_groups.iter().filter(|it| hosts.counted(it).len() == COPIES);
         let (all_are_sound, blobs) =
-            (sound.clone().count() == placement_groups.len(), sound.flat_map(|it| it.blobs.iter().copied()));
+            (sound.clone().count() == placement_groups.len(), sound.flat_map(PlacementGroup::shards));
         upload.state == UploadState::Open && !(all_are_sound && self.share.others.is_subset(&blobs.collect()))
     }
 
@@ -239,7 +261,7 @@ impl<'a> Publish<'a> {
             !verified.contains(&placement_group.id) || hosts.counted(placement_group).len() < COPIES
         };
         let is_own =
-            |it: &&PlacementGroup| it.blobs.first().is_none_or(|blob| !self.share.others.contains(blob));
+            |it: &&PlacementGroup| it.shards().next().is_none_or(|blob| !self.share.others.contains(&blob));
         let indexes = (self.place.0..).step_by(self.place.1 as usize);
         let again = placement_groups.iter().filter(is_own).filter(doubtful).map(|placement_group| Planned {
             placement_group: placement_group.clone(),
@@ -252,7 +274,7 @@ impl<'a> Publish<'a> {
                 &self.share,
                 indexes,
                 placement_groups,
-                &self.earlier,
+                &Forms::new(&self.earlier, &self.patches, self.share.manifest.shards().len()),
                 me,
             ))
             .collect()
@@ -264,7 +286,10 @@ impl<'a> Publish<'a> {
         upload: &Upload,
         Planned { placement_group, preferred, seed }: Planned,
     ) -> Result<bool> {
-        let mut turn = Some(self.first_copy.lock().await);
+        // Patches are small, so nobody waits long while the publisher sends another group's.
+        let mut turn =
+            OptionFuture::from(placement_group.deltas.is_empty().then(|| self.first_copy.lock())).await;
+        let mut contents = placement_group.clone();
         // One that has no room is passed over for this placement group alone. It keeps the others, and may take more.
         let (mut receipts, mut full) = (Vec::<NodeId>::new(), BTreeSet::new());
         let holders = loop {
@@ -272,7 +297,13 @@ impl<'a> Publish<'a> {
             let holders = holders.ok_or_else(|| self.too_few_hosts())?;
             let Some(holder) = holders.iter().find(|it| !receipts.contains(&it.id)) else { break holders };
             let sources = receipts.iter().map(|id| id.key).chain(preferred.iter().copied());
-            let mut order = Keep { supplied: true, ..self.saves.order(upload, &placement_group, sources) };
+            let mut order = self.saves.order(upload, &contents, sources);
+            order.supplied = order.blobs.iter().copied().filter(|it| self.supplies.contains(it)).collect();
+            // The other holders' files have the same hashes, so one proof is enough.
+            if receipts.is_empty() && contents.stamp == 0 {
+                let is_new = |it: &&Delta| it.patches().last().is_some_and(|it| self.supplies.contains(&it));
+                order.unproven = contents.deltas.iter().filter(is_new).cloned().collect();
+            }
             // The publisher has every byte, so a source that was silent is not worth another wait.
             order
                 .sources
@@ -291,6 +322,12 @@ impl<'a> Publish<'a> {
                     full.insert(holder.id);
                     self.no_room.borrow_mut().insert(holder.id, (holder.clone(), refusal));
                 }
+                // The base is deleted, damaged or out of reach, or a patch is wrong. The publisher has the shards themselves.
+                Err(refusal @ Refusal::Lacking(_)) if !contents.deltas.is_empty() => {
+                    warn!(holder = %holder.name, %refusal, "saving shards whole in place of their deltas");
+                    (contents, receipts) = (contents.without_deltas(), Vec::new());
+                    turn = Some(self.first_copy.lock().await);
+                }
                 // One remote holder may have met a fault on the wire. Otherwise the source itself is wrong.
                 Err(Refusal::Lacking(blob))
                     if holder.id == self.saves.replica_writer.me || self.was_lacking(blob) =>
@@ -307,7 +344,7 @@ impl<'a> Publish<'a> {
             .saves
             .models
             .catalog
-            .swap_placement_group(upload, &placement_group, &holders)
+            .replace_placement_group(upload, &placement_group, &contents, &holders)
             .await
             .map_err(failed)?;
         if recorded || placement_group.stamp != 0 {

@@ -153,8 +153,7 @@ pub(super) async fn mend_unsaved(
     holders: &[NodeId],
 ) -> bool {
     let sources = saves.processes(holders.iter().map(|id| id.key));
-    let order =
-        Keep { placement_group, blobs: saves.disk().blobs_of(placement_group), sources, supplied: false };
+    let order = Keep::new(placement_group, saves.disk().blobs_of(placement_group), sources);
     let is_whole = saves.ask(saves.replica_writer.me, order, Patient).await.is_ok();
     // If a publish has the lock by now, it verifies the files itself.
     if !is_whole

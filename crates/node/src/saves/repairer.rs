@@ -290,7 +290,7 @@ impl Repairer {
     fn as_unrecorded(&self, id: PlacementGroupId) -> Option<PlacementGroup> {
         self.uploads.get(&id.upload).filter(|it| it.shipment.is_none() && !it.outdated)?;
         let blobs = self.saves.order_unrecorded(id)?.blobs;
-        Some(PlacementGroup { id, stamp: 0, blobs, holders: Vec::new() })
+        Some(PlacementGroup { id, stamp: 0, blobs, deltas: Vec::new(), holders: Vec::new() })
     }
 
     /// Takes on the placement groups of saved versions that have blobs in the files of uploads without a record.
@@ -313,7 +313,7 @@ impl Repairer {
         while let Some(shipment) = reads.try_next().await? {
             for placement_group in shipment.into_iter().flat_map(|it| it.placement_groups) {
                 let id = placement_group.id;
-                if !held.contains(&id) && placement_group.blobs.iter().any(|blob| blobs.contains(blob)) {
+                if !held.contains(&id) && placement_group.files().any(|blob| blobs.contains(&blob)) {
                     // Verifying it links the files into its own directory.
                     disk.expect(id);
                     self.doubted.insert(id);
@@ -360,7 +360,7 @@ impl Repairer {
     /// What work on `placement_group` reads. If its files here are gone, that is read from its other holders.
     fn bytes_of(&self, placement_group: PlacementGroupId) -> u64 {
         let recorded = self.records(placement_group).and_then(|(_, record)| record);
-        let recorded = recorded.into_iter().flat_map(|it| &it.blobs).map(|blob| blob.len).sum::<u64>();
+        let recorded = recorded.into_iter().flat_map(PlacementGroup::files).map(|blob| blob.len).sum::<u64>();
         recorded.max(self.saves.disk().blobs_of(placement_group).iter().map(|blob| blob.len).sum())
     }
 
@@ -508,7 +508,7 @@ impl Repairer {
         }
         let (mut short, mut others, mut counted) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (_, placement_group) in self.saved() {
-            let (id, shards) = (placement_group.id, placement_group.blobs.len() as u64);
+            let (id, shards) = (placement_group.id, placement_group.shards().count() as u64);
             let unsettled = hosts.is_unsettled(placement_group, me);
             let could_spread = hosts.could_spread(placement_group)
                 && self.partners.with_room(hosts, placement_group).could_spread(placement_group);

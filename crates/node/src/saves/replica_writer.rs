@@ -10,10 +10,10 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::Blob;
+use tensorkeel_core::weights::{Blob, Delta};
 use tensorkeel_transport::{Stream, Streams};
 
-use super::disk::{Claim, Disk, PlacementGroupLock, Shortage};
+use super::disk::{Claim, Disk, PlacementGroupLock, Shortage, each_chunk};
 use super::order::{Asker, Keep, Patient, Refusal};
 use super::salvage::salvage;
 use super::wire;
@@ -45,7 +45,11 @@ impl ReplicaWriter {
         match self.ask(holder, order, &mut Patient) {
             Err(Refusal::Lacking(_)) if holder != self.me => {
                 self.keep(order, &mut Patient).map_err(|refusal| (self.me, refusal))?;
-                let order = Keep { supplied: true, sources: Vec::new(), ..order.clone() };
+                let order = Keep {
+                    supplied: order.blobs.iter().copied().collect(),
+                    sources: Vec::new(),
+                    ..order.clone()
+                };
                 self.ask(holder, &order, &mut FromDisk(&self.disk))
             }
             outcome => outcome,
@@ -83,12 +87,21 @@ impl ReplicaWriter {
         if !matches!(outcome, Err(Refusal::Silent(_))) {
             lock.note_verified(outcome.is_ok());
         }
-        outcome
+        outcome.and_then(|()| order.unproven.iter().try_for_each(|delta| self.prove(delta, asker)))
+    }
+
+    /// Rebuilds the shard of `delta` from the files here, and checks it against its hash.
+    fn prove(&self, delta: &Delta, asker: &mut dyn Asker) -> Result<(), Refusal> {
+        let rebuilt = self.disk.open_delta(delta).and_then(|file| {
+            each_chunk(delta.shard(), |index, chunk| file.read_chunk(index, chunk), |_| asker.advanced(0))
+        });
+        asker.advanced(0).map_err(silent)?;
+        rebuilt.map_err(|_| Refusal::Lacking(delta.shard()))
     }
 
     /// Whoever has a claim waits for no lock and no other claim, and is waited for only while it advances.
     fn claim(&self, order: &Keep, asker: &mut dyn Asker) -> Result<Claim, Refusal> {
-        self.wait_for(order, asker, || match self.disk.claim(&order.blobs, order.supplied) {
+        self.wait_for(order, asker, || match self.disk.claim(&order.blobs, !order.supplied.is_empty()) {
             Ok(claim) => Some(Ok(claim)),
             Err(Shortage::Contended) => None,
             Err(Shortage::Certain { needed_bytes, free_bytes }) => {
@@ -135,7 +148,7 @@ impl ReplicaWriter {
             let kept = lock.adopt(blob, |bytes| asker.advanced(bytes as u64)).map_err(from_disk)?
                 || may_write
                     && (self.pull(lock, blob, &mut sources, asker)?
-                        || (order.supplied && take_supply(lock, blob, asker)?)
+                        || (order.supplied.contains(&blob) && take_supply(lock, blob, asker)?)
                         || self.piece_together(lock, blob, &mut sources, asker)?);
             // One blob that is lost must not keep the others from being mended.
             if !kept {

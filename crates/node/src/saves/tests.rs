@@ -49,7 +49,7 @@ async fn a_bit_that_flips_on_the_wire_earns_no_receipt() {
 
         blocking(move || {
             let placement_group = PlacementGroupId { upload: UploadId(1), index: 0 };
-            let order = |sources| Keep { placement_group, blobs: vec![blob], sources, supplied: false };
+            let order = |sources| Keep::new(placement_group, vec![blob], sources);
             assert_eq!(replica_writer.keep(&order(vec![liar.id]), &mut Patient), Err(Refusal::Lacking(blob)));
             assert!(!replica_writer.disk.has(&blob));
 
@@ -89,7 +89,7 @@ async fn a_newcomer_that_cannot_fetch_is_supplied_and_is_not_blamed_for_what_nob
         blocking(move || {
             let (placement_group, blob) =
                 (PlacementGroupId { upload: UploadId(1), index: 0 }, Blob::of(b"weights"));
-            let order = Keep { placement_group, blobs: vec![blob], sources: vec![me.id], supplied: false };
+            let order = Keep::new(placement_group, vec![blob], vec![me.id]);
             assert_eq!(here.ask_or_supply(newcomer.id, &order), Err((me.id, Refusal::Lacking(blob))));
 
             let mut lock = here.disk.try_lock(placement_group).unwrap();
@@ -118,12 +118,7 @@ async fn an_order_that_cannot_fit_writes_nothing_new_and_deletes_nothing() {
 
         blocking(move || {
             let placement_group = PlacementGroupId { upload: UploadId(1), index: 0 };
-            let keep = |blobs| {
-                writer.keep(
-                    &Keep { placement_group, blobs, sources: vec![honest.id], supplied: false },
-                    &mut Patient,
-                )
-            };
+            let keep = |blobs| writer.keep(&Keep::new(placement_group, blobs, vec![honest.id]), &mut Patient);
             let exabytes = Blob { len: 1 << 62, ..blob };
             assert!(matches!(keep(vec![blob, exabytes]), Err(Refusal::NoRoom { .. })));
             assert_eq!(disk.placement_groups(), []);
@@ -143,6 +138,7 @@ fn a_node_without_room_keeps_its_placement_groups_and_is_asked_for_smaller_ones(
         ["me", "other"].map(|name| Member::new(Name::new(name).unwrap(), Incarnation(1), String::new()));
     let hosts = Hosts::new([me.clone(), other.clone()], &BTreeSet::new());
     let of = |len, holders: &[NodeId]| PlacementGroup {
+        deltas: Vec::new(),
         id: PlacementGroupId { upload: UploadId(1), index: 0 },
         stamp: 1,
         blobs: vec![Blob { len, ..Blob::of(b"") }],

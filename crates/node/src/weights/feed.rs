@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::{Blob, ChunkHashes};
+use tensorkeel_core::weights::{Blob, ChunkHashes, Delta};
 use tensorkeel_memory::ChunkDraft;
 use tensorkeel_protocol::fanout::{Fault, Stripe, Topic};
 use tensorkeel_protocol::saving::Safeguard;
@@ -21,11 +21,11 @@ use tokio::sync::oneshot;
 
 use super::cache::Resident;
 use super::relay::{PACKED, Part, Tag, URGENCY, Wish};
-use crate::saves::{BlobFile, Disk};
+use crate::saves::{Disk, ShardFile};
 
 /// A little under what one thread receives and hashes.
 const LANE_BYTES_PER_S: u64 = 1_000_000_000;
-const MAX_LANES: usize = 8;
+pub(super) const MAX_LANES: usize = 8;
 /// A lane with less to do is not worth its two threads.
 const MIN_LANE_BYTES: u64 = 16 << 20;
 const STACK_BYTES: usize = 256 << 10;
@@ -34,14 +34,14 @@ const SYN_RETRY: Duration = Duration::from_secs(1);
 /// This node's own disk may take so much longer than a peer, which would have to read from a disk too.
 const DISK_ALLOWANCE: Duration = Duration::from_secs(2);
 /// How often to look at a chunk that another feed is writing.
-const CONTENDED_RETRY: Duration = Duration::from_millis(1);
+pub(super) const CONTENDED_RETRY: Duration = Duration::from_millis(1);
 
 /// What is to be fetched, and from where.
 pub(super) struct Transfer {
     pub(super) topic: Topic,
     pub(super) source: Source,
-    /// Each with the number that its first chunk has in the topic.
-    pub(super) shards: Vec<(u64, Arc<Resident>)>,
+    /// Each with the number that its first chunk has in the topic, and the form in which the source may have saved it.
+    pub(super) shards: Vec<(u64, Arc<Resident>, Delta)>,
     pub(super) stripe: Stripe,
     pub(super) received: Arc<Received>,
 }
@@ -93,7 +93,7 @@ impl Transfer {
 
     fn lanes(&self, link_bytes_per_s: Option<u64>, processors: usize) -> usize {
         let for_link = link_bytes_per_s.map_or(u64::MAX, |rate| rate.div_ceil(LANE_BYTES_PER_S));
-        let for_bytes = self.shards.iter().map(|(_, shard)| shard.blob.len).sum::<u64>() / MIN_LANE_BYTES;
+        let for_bytes = self.shards.iter().map(|(_, shard, _)| shard.blob.len).sum::<u64>() / MIN_LANE_BYTES;
         let for_cores = thread::available_parallelism().map_or(1, |cores| cores.get() / 2);
         let for_all_stripes =
             (for_link.min(for_bytes) as usize).min(for_cores).min(processors).min(MAX_LANES);
@@ -121,12 +121,12 @@ impl Lane {
     /// The chunks of this lane that are missing now.
     fn parts(&self) -> (Vec<&Resident>, Vec<Part>) {
         let mut turns = (0..self.lanes).cycle();
-        let parts = self.feed.shards.iter().filter_map(|(first, shard)| {
+        let parts = self.feed.shards.iter().filter_map(|(first, shard, form)| {
             let ours =
                 (0..shard.blob.chunks()).filter(|&index| self.feed.stripe.contains(first + index as u64));
             let ours = ours.filter(|_| turns.next() == Some(self.number));
             let chunks: Vec<usize> = ours.filter(|&index| shard.extent.chunk(index).is_none()).collect();
-            (!chunks.is_empty()).then(|| (&**shard, Part { blob: shard.blob, chunks }))
+            (!chunks.is_empty()).then(|| (&**shard, Part { form: form.clone(), chunks }))
         });
         parts.unzip()
     }
@@ -254,14 +254,14 @@ impl Drop for StopOnDrop {
 fn read_parts(
     disk: &Arc<Disk>,
     parts: Vec<Part>,
-    chunks: &mpsc::SyncSender<io::Result<(Arc<BlobFile>, Vec<u8>)>>,
+    chunks: &mpsc::SyncSender<io::Result<(Arc<ShardFile>, Vec<u8>)>>,
     buffers: &mpsc::Receiver<Vec<u8>>,
 ) -> io::Result<()> {
     for part in parts {
-        let file = Arc::new(disk.open(part.blob)?);
+        let file = Arc::new(disk.open_shard(&part.form)?);
         for index in part.chunks {
             let mut bytes = buffers.try_recv().unwrap_or_default();
-            bytes.resize(part.blob.chunk_len(index), 0);
+            bytes.resize(part.form.root.chunk_len(index), 0);
             file.read_chunk(index, &mut bytes)?;
             chunks.send(Ok((file.clone(), bytes))).map_err(|_| ErrorKind::ConnectionAborted)?;
         }

@@ -85,7 +85,7 @@ impl Holds {
         Ok(())
     }
 
-    fn hold_residents(self: &Rc<Self>, topic: Topic, residents: Vec<Arc<Resident>>) -> Hold {
+    pub(super) fn hold_residents(self: &Rc<Self>, topic: Topic, residents: Vec<Arc<Resident>>) -> Hold {
         for resident in residents.iter().filter(|resident| resident.add_hold(topic)) {
             self.idle.borrow_mut().remove(&resident.blob);
             self.memory.held_weight_bytes.update(|bytes| bytes + resident.blob.len);

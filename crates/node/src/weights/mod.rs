@@ -10,6 +10,7 @@ mod cache;
 mod declared;
 mod feed;
 mod holds;
+mod rebuild;
 mod relay;
 mod rollout;
 mod scrub;
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Located, Manifest, ModelName, Moment, Shard, ShardName, VersionName};
-use tensorkeel_core::{Digest, Error, NodeId, NodeKey, Result};
+use tensorkeel_core::{Error, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
 use tokio::sync::Notify;
@@ -37,7 +38,7 @@ use self::declared::Declared;
 use self::holds::Holds;
 use self::relay::Relay;
 use self::rollout::Order;
-use self::spread::{Load, Spread};
+use self::spread::{Cargo, Load, Spread};
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -165,6 +166,11 @@ impl Weights {
                 let bytes = shards.iter().map(|shard| shard.blob.len).sum();
                 WeightsResponse::Opened(Opened { pin: engine.pin(opening, bytes)?, version, stale, shards })
             }
+            WeightsRequest::Describe(model, version) => {
+                let located = self.saves.locate(&model, &version, deadline).await?;
+                let (manifest, _) = self.manifest(&located, deadline).await?;
+                WeightsResponse::Described(located.upload.version, manifest.shards().to_vec())
+            }
             WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
             WeightsRequest::InUse(model, nodes) => {
                 WeightsResponse::InUse(usage::gather(self, &model, nodes.as_deref()).await?)
@@ -180,18 +186,21 @@ impl Weights {
 
     async fn open(self: &Rc<Self>, selection: &Selection, deadline: Instant) -> Result<Opening> {
         let located = self.saves.locate(&selection.model, &selection.version, deadline).await?;
-        let blob = located.upload.manifest;
-        let manifest_load =
-            self.spread(b"manifest", &located, || vec![blob]).load(&located, (0..1).into(), deadline).await?;
-        self.arrival(&[blob], deadline).await?;
-        let manifest = Manifest::decode(&manifest_load.residents()[0].to_vec())?;
-
+        let (manifest, manifest_load) = self.manifest(&located, deadline).await?;
         let wanted = select(&manifest, selection.shards.as_deref())?;
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();
-        let blobs = || manifest.shards().iter().map(|shard| shard.blob).collect();
-        let load = self.spread(b"shards", &located, blobs).load(&located, wanted, deadline).await?;
+        let blobs = manifest.shards().iter().map(|shard| shard.blob).collect();
+        let load = self.spread(Cargo::Shards, &located, blobs).load(&located, wanted, deadline).await?;
         let Located { upload, read_at, stale, .. } = located;
         Ok(Opening { version: upload.version, read_at, stale, shards, load, _manifest: manifest_load })
+    }
+
+    async fn manifest(self: &Rc<Self>, located: &Located, deadline: Instant) -> Result<(Manifest, Load)> {
+        let blob = located.upload.manifest;
+        let load =
+            self.spread(Cargo::Manifest, located, vec![blob]).load(located, (0..1).into(), deadline).await?;
+        self.arrival(&[blob], deadline).await?;
+        Ok((Manifest::decode(&load.residents()[0].to_vec())?, load))
     }
 
     /// Waits until `blobs`, which the caller has held, are whole. Returns their places in the arena.
@@ -234,15 +243,10 @@ impl Weights {
         }
     }
 
-    fn spread(
-        self: &Rc<Self>,
-        part: &[u8],
-        located: &Located,
-        blobs: impl FnOnce() -> Vec<Blob>,
-    ) -> Rc<Spread> {
-        let topic = Topic(Digest::of(&[&located.upload.manifest.hash.0[..], part].concat()));
+    fn spread(self: &Rc<Self>, cargo: Cargo, located: &Located, blobs: Vec<Blob>) -> Rc<Spread> {
+        let topic = cargo.topic(located, &blobs);
         self.find_spread(topic).unwrap_or_else(|| {
-            let spread = Spread::new(self.clone(), topic, blobs(), located.clone());
+            let spread = Spread::new(self.clone(), cargo, topic, blobs, located.clone());
             self.spreads.borrow_mut().insert(topic, Rc::downgrade(&spread));
             spread
         })

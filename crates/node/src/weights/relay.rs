@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ChunkHashes};
+use tensorkeel_core::weights::{CHUNK_BYTES, ChunkHashes, Delta};
 use tensorkeel_protocol::fanout::{KEEPALIVE, Topic};
 use tensorkeel_transport::{Stream, Urgency};
 
@@ -39,7 +39,8 @@ pub(super) struct Wish {
 /// Some chunks of one shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Part {
-    pub(super) blob: Blob,
+    /// For a holder, how the shard is saved. Its disk alone does not tell.
+    pub(super) form: Delta,
     pub(super) chunks: Vec<usize>,
 }
 
@@ -71,9 +72,9 @@ impl Relay {
         for part in parts {
             // Whoever has got a wrong chunk asks for that one first next time.
             let is_sound = |it: &Resident| part.chunks.first().is_none_or(|&first| !it.is_rotten(first));
-            let sent = match self.cache.get(&part.blob) {
+            let sent = match self.cache.get(&part.form.shard()) {
                 Some(resident)
-                    if resident.is_complete() && is_sound(&resident) || !self.disk.has(&part.blob) =>
+                    if resident.is_complete() && is_sound(&resident) || !self.disk.has_shard(&part.form) =>
                 {
                     send_from_memory(stream, topic, &resident, &part)?
                 }
@@ -87,11 +88,12 @@ impl Relay {
     }
 
     fn send_from_disk(&self, stream: &mut Stream, part: &Part, buffer: &mut Vec<u8>) -> io::Result<bool> {
-        let Ok(file) = self.disk.open(part.blob) else { return Ok(false) };
+        let Ok(file) = self.disk.open_shard(&part.form) else { return Ok(false) };
+        let blob = part.form.shard();
         buffer.resize(CHUNK_BYTES, 0);
         for (position, &index) in part.chunks.iter().enumerate() {
-            let chunk = &mut buffer[..part.blob.chunk_len(index)];
-            if index >= part.blob.chunks() || file.read_chunk(index, chunk).is_err() {
+            let chunk = &mut buffer[..blob.chunk_len(index)];
+            if index >= blob.chunks() || file.read_chunk(index, chunk).is_err() {
                 return Ok(false);
             }
             send_chunk(stream, Tag::Ready, (position == 0).then(|| file.hashes()), chunk)?;
@@ -108,7 +110,7 @@ fn send_from_memory(stream: &mut Stream, topic: Topic, resident: &Resident, part
         let chunk = loop {
             if let Some(chunk) = resident.extent.chunk(index) {
                 break chunk;
-            } else if index >= part.blob.chunks() || !resident.is_held_for(topic) {
+            } else if index >= resident.blob.chunks() || !resident.is_held_for(topic) {
                 return Ok(false);
             } else if tag == Tag::Awaited {
                 stream.write_all(&[Tag::Waiting as u8], URGENCY)?;

@@ -12,8 +12,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tensorkeel_core::engine::LoadProgress;
 use tensorkeel_core::inspect::ReplicaView;
-use tensorkeel_core::weights::{Blob, Located, ModelName, VersionName};
-use tensorkeel_core::{Error, NodeId, Result};
+use tensorkeel_core::weights::{Blob, Delta, Located, ModelName, VersionName};
+use tensorkeel_core::{Digest, Error, NodeId, Result};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
@@ -26,16 +26,33 @@ use tokio_util::task::AbortOnDropHandle;
 use super::cache::Resident;
 use super::feed::{Received, Source, Transfer};
 use super::holds::Hold;
+use super::rebuild::Rebuild;
 use super::{Message, Weights};
 
 /// When nothing has arrived for this long, the holders are looked up again: they may have been replaced.
-const STALL: Duration = Duration::from_secs(2);
+pub(super) const STALL: Duration = Duration::from_secs(2);
+
+/// What the blobs of a topic are to their version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cargo {
+    Manifest,
+    Shards,
+    Patches,
+}
+
+impl Cargo {
+    pub(super) fn topic(self, located: &Located, blobs: &[Blob]) -> Topic {
+        let hashes = [&located.upload.manifest].into_iter().chain(blobs).flat_map(|blob| blob.hash.0);
+        Topic(Digest::of(&Vec::from_iter(hashes.chain([self as u8]))))
+    }
+}
 
 /// Keeps some shards in memory, and has those that are lacking loaded.
 pub(super) struct Load {
     spread: Rc<Spread>,
     want: Rc<Want>,
     hold: Hold,
+    _rebuild: Option<AbortOnDropHandle<()>>,
 }
 
 /// What one load asked for.
@@ -44,11 +61,14 @@ struct Want {
     shards: ShardSet,
     /// Nothing arrives any more, and at the last lookup the version was not saved, or one of these shards was lost.
     is_in_vain: Cell<bool>,
+    /// Some are being rebuilt from patches. None is asked for until it is known which are left.
+    is_deferred: Cell<bool>,
 }
 
 /// One topic on this node. It lives as long as its loads.
 pub(super) struct Spread {
     weights: Rc<Weights>,
+    cargo: Cargo,
     topic: Topic,
     blobs: Vec<Blob>,
     /// For each shard, how many chunks come before it.
@@ -80,6 +100,19 @@ impl Load {
         &self.hold.residents
     }
 
+    /// Waits until `some` of its shards are whole. `None` if nothing of the load arrives any more.
+    pub(super) async fn arrival_of(&self, some: &[Arc<Resident>]) -> Option<()> {
+        for shard in some.iter().rev() {
+            while !shard.is_complete() {
+                let before = self.progress();
+                if timeout(STALL, shard.completion()).await.is_err() && self.progress() == before {
+                    return None;
+                }
+            }
+        }
+        Some(())
+    }
+
     pub(super) fn progress(&self) -> LoadProgress {
         LoadProgress {
             loaded_bytes: self.residents().iter().map(|shard| shard.loaded_bytes()).sum(),
@@ -96,12 +129,29 @@ impl Drop for Load {
 }
 
 impl Spread {
-    pub(super) fn new(weights: Rc<Weights>, topic: Topic, blobs: Vec<Blob>, located: Located) -> Rc<Self> {
+    pub(super) fn new(
+        weights: Rc<Weights>,
+        cargo: Cargo,
+        topic: Topic,
+        blobs: Vec<Blob>,
+        located: Located,
+    ) -> Rc<Self> {
         let located = RefCell::new(located);
         let before = |sum: &mut u64, blob: &Blob| Some(std::mem::replace(sum, *sum + blob.chunks() as u64));
         let first_chunks = blobs.iter().scan(0, before).collect();
         let (wants, has_stalled, lacked, running) = Default::default();
-        Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, has_stalled, lacked, running })
+        Rc::new(Self {
+            weights,
+            cargo,
+            topic,
+            blobs,
+            first_chunks,
+            located,
+            wants,
+            has_stalled,
+            lacked,
+            running,
+        })
     }
 
     /// Reserves memory for `shards` of the version `located`, and starts to load those that are lacking.
@@ -112,18 +162,46 @@ impl Spread {
         deadline: Instant,
     ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
-        let hold = self.weights.holds.hold(self.topic, &blobs, deadline).await?;
+        let mut rebuild =
+            Rebuild::plan(&self.weights, located, &blobs).filter(|_| self.cargo != Cargo::Patches);
+        let hold = loop {
+            match self.weights.holds.hold(self.topic, &blobs, deadline).await {
+                // They may fit in the place of their bases.
+                Err(Error::Full(_)) if rebuild.take().is_some() => {}
+                hold => break hold?,
+            }
+        };
         let name = (located.upload.model.clone(), located.upload.version.clone());
-        let want = Rc::new(Want { name, shards, is_in_vain: Cell::new(false) });
+        let want = Rc::new(Want {
+            name,
+            shards,
+            is_in_vain: Cell::new(false),
+            is_deferred: Cell::new(rebuild.is_some()),
+        });
         self.wants.borrow_mut().push(want.clone());
         self.relocate(located.clone());
         self.follow_wants();
-        Ok(Load { spread: self, want, hold })
+        let _rebuild = rebuild.map(|rebuild| self.start_rebuild(rebuild, located, want.clone()));
+        Ok(Load { spread: self, want, hold, _rebuild })
     }
 
-    /// How far the wanted shards of each version have loaded; nothing if this is only a manifest.
+    fn start_rebuild(
+        self: &Rc<Self>,
+        rebuild: Rebuild,
+        located: &Located,
+        want: Rc<Want>,
+    ) -> AbortOnDropHandle<()> {
+        let (this, rebuild) = (Rc::downgrade(self), rebuild.run(self.weights.clone(), located.clone()));
+        AbortOnDropHandle::new(spawn_local(async move {
+            rebuild.await;
+            want.is_deferred.set(false);
+            this.upgrade().inspect(Self::follow_wants);
+        }))
+    }
+
+    /// How far the wanted shards of each version have loaded; nothing if these are other blobs.
     pub(super) fn views(&self) -> Vec<ReplicaView> {
-        let versions = self.wanted_by_version().into_iter().filter(|_| !self.is_manifest());
+        let versions = self.wanted_by_version().into_iter().filter(|_| self.cargo == Cargo::Shards);
         versions.map(|(name, shards)| self.view(name, &shards)).collect()
     }
 
@@ -181,12 +259,20 @@ impl Spread {
         self.refresh_peers();
     }
 
-    fn is_manifest(&self) -> bool {
-        self.blobs == [self.located.borrow().upload.manifest]
+    /// How each of `shards` is saved.
+    fn forms(&self, shards: &ShardSet) -> Vec<Delta> {
+        let located = self.located.borrow();
+        let deltas = HashMap::from_iter(located.deltas().map(|delta| (delta.shard(), delta)));
+        let form = |blob| deltas.get(&blob).map_or_else(|| Delta::whole(blob), |&delta| delta.clone());
+        shards.iter().map(|shard| form(self.blobs[shard as usize])).collect()
     }
 
     fn wanted(&self) -> ShardSet {
-        self.wants.borrow().iter().fold(ShardSet::default(), |all, want| all.union(&want.shards))
+        self.wants
+            .borrow()
+            .iter()
+            .filter(|want| !want.is_deferred.get())
+            .fold(ShardSet::default(), |all, want| all.union(&want.shards))
     }
 
     pub(super) fn wanted_by_version(&self) -> BTreeMap<(ModelName, VersionName), ShardSet> {
@@ -267,11 +353,14 @@ impl Spread {
             false => Source::Peer { streams: streams.clone(), node: from, timeout, express },
         };
         let mut shards = Vec::from_iter(
-            shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))),
+            shards
+                .iter()
+                .zip(self.forms(&shards))
+                .map(|(shard, form)| (self.first_chunks[shard as usize], self.resident(shard), form)),
         );
         // A feed ends at the first shard that its sender lacks, so what every holder has lacked goes last. Any other
         // change of the order would hold up the row behind.
-        shards.sort_by_key(|(_, shard)| {
+        shards.sort_by_key(|(_, shard, _)| {
             self.lacked.borrow().get(&shard.blob).map_or(0, |times| times / COPIES)
         });
         let received = Arc::<Received>::default();
@@ -367,8 +456,9 @@ impl Spread {
         let (me, disk, mut holders) = (self.weights.links.id(), self.weights.saves.disk(), Holders::new());
         for (mut shards, nodes) in self.listed_holders() {
             if (nodes.is_empty() || self.has_stalled.get()) && !nodes.contains(&me) {
+                let forms = shards.iter().zip(self.forms(&shards));
                 let own: ShardSet =
-                    shards.iter().filter(|&shard| disk.has(&self.blobs[shard as usize])).collect();
+                    forms.filter(|(_, form)| disk.has_shard(form)).map(|(it, _)| it).collect();
                 if !own.is_empty() {
                     holders.push((shards.take(&own), [&nodes[..], &[me]].concat()));
                     if shards.is_empty() {
@@ -384,14 +474,17 @@ impl Spread {
     /// A holder that has restarted is tried too: what it sends is verified, and it says what it lacks.
     fn listed_holders(&self) -> Holders {
         let (located, process) = (self.located.borrow(), |key| self.weights.process(key));
-        if self.is_manifest() {
+        if self.cargo == Cargo::Manifest {
             let nodes = located.holders().into_iter().filter_map(process);
             return vec![((0..1).into(), nodes.collect())];
         }
-        let placement_groups = located.placement_groups.iter().enumerate();
-        let placement_group_of: HashMap<_, _> = placement_groups
-            .flat_map(|(at, placement_group)| placement_group.blobs.iter().map(move |blob| (blob, at)))
-            .collect();
+        let mut placement_group_of = HashMap::default();
+        for (at, placement_group) in located.placement_groups.iter().enumerate() {
+            match self.cargo {
+                Cargo::Patches => placement_group_of.extend(placement_group.files().map(|blob| (blob, at))),
+                _ => placement_group_of.extend(placement_group.shards().map(|blob| (blob, at))),
+            }
+        }
         let mut shards = vec![Vec::new(); located.placement_groups.len()];
         for (shard, blob) in (0..).zip(&self.blobs) {
             placement_group_of.get(blob).inspect(|&&at| shards[at].push(shard));

@@ -213,6 +213,7 @@ mod tests {
     fn placement_group_on(members: &[Member]) -> PlacementGroup {
         let holders = members.iter().map(|member| member.id).collect();
         PlacementGroup {
+            deltas: Vec::new(),
             id: PlacementGroupId { upload: UploadId(7), index: 0 },
             stamp: 1,
             blobs: Vec::new(),

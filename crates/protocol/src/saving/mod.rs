@@ -4,13 +4,15 @@
 //! which the node carries out; see `docs/how-weights-work.md`. A poor choice here can therefore only cost time.
 
 mod edit;
+mod forms;
 mod holders;
 mod meetings;
 mod placement_groups;
 mod safeguard;
 
 pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
+pub use forms::{Forms, MAX_DELTA_STEPS};
 pub use holders::{COPIES, Hosts, receivers};
 pub use meetings::{Meetings, Part, Share};
-pub use placement_groups::{Planned, plan_placement_groups};
+pub use placement_groups::{CONCURRENT_PLACEMENT_GROUPS, Planned, plan_placement_groups};
 pub use safeguard::Safeguard;

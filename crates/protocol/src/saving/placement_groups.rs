@@ -6,11 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tensorkeel_core::NodeKey;
-use tensorkeel_core::weights::{Blob, PlacementGroup, PlacementGroupId, UploadId};
+use tensorkeel_core::weights::{Delta, PlacementGroup, PlacementGroupId, UploadId};
 
-use super::Share;
 use super::holders::mix;
+use super::{Forms, Share};
 
+/// While one placement group arrives from the publisher, the ones before it travel on to their second holder.
+pub const CONCURRENT_PLACEMENT_GROUPS: usize = 4;
+const MIN_DELTA_GROUP_BYTES: u64 = 32 << 20;
 const MAX_PLACEMENT_GROUP_BLOBS: usize = 512;
 /// Exceeded only by a placement group of a single blob.
 const MAX_PLACEMENT_GROUP_BYTES: u64 = 1 << 30;
@@ -29,7 +32,7 @@ pub struct Planned {
 
 /// Placement groups for every blob of `share` that the `saved` placement groups of `upload` lack.
 ///
-/// A blob that is in one of the `earlier` placement groups, of other uploads, goes to the nodes that have it already. The
+/// A blob that is among the `forms` goes to the nodes that have it or its base already. The
 /// first stripe of the rest stays on `publisher`, which spares sending one of its copies.
 /// The groups take the free ones of `indexes`, which no other writer has.
 pub fn plan_placement_groups(
@@ -37,63 +40,67 @@ pub fn plan_placement_groups(
     share: &Share,
     indexes: impl Iterator<Item = u32>,
     saved: &[PlacementGroup],
-    earlier: &[PlacementGroup],
+    forms: &Forms<'_>,
     publisher: NodeKey,
 ) -> Vec<Planned> {
-    let mut covered: BTreeSet<Blob> =
-        saved.iter().flat_map(|placement_group| placement_group.blobs.iter().copied()).collect();
-    let held: BTreeMap<&Blob, &PlacementGroup> = earlier
-        .iter()
-        .flat_map(|placement_group| placement_group.blobs.iter().map(move |blob| (blob, placement_group)))
-        .collect();
-
-    let mut groups = BTreeMap::<(Vec<NodeKey>, u64), Vec<Blob>>::new();
+    let mut covered = BTreeSet::from_iter(saved.iter().flat_map(PlacementGroup::shards));
+    let mut groups = BTreeMap::<(Vec<NodeKey>, u64, bool), Vec<Delta>>::new();
     let mut new_bytes = 0;
     for blob in share.manifest.shards().iter().map(|shard| shard.blob).filter(|it| !share.others.contains(it))
     {
-        let place = if let Some(placement_group) = held.get(&blob) {
+        let (form, preferred, stripe) = if let Some((form, placement_group)) = forms.of(blob) {
             let holders: BTreeSet<_> = placement_group.holders.iter().map(|id| id.key).collect();
-            (holders.into_iter().collect(), 0)
+            let mut holders = Vec::from_iter(holders);
+            // Otherwise a patch would travel to the other holder and back.
+            holders.sort_by_key(|&key| key != publisher);
+            (form, holders, 0)
         } else {
             // Saved blobs are counted too, so that a resumed upload gets the same stripes.
             let stripe = new_bytes / STRIPE_BYTES;
             new_bytes += blob.len;
-            (if stripe == 0 { vec![publisher] } else { Vec::new() }, stripe)
+            (Delta::whole(blob), if stripe == 0 { vec![publisher] } else { Vec::new() }, stripe)
         };
         if covered.insert(blob) {
-            groups.entry(place).or_default().push(blob);
+            groups.entry((preferred, stripe, !form.steps.is_empty())).or_default().push(form);
         }
     }
 
     let taken: BTreeSet<u32> = saved.iter().map(|placement_group| placement_group.id.index).collect();
     let mut indexes = indexes.filter(|index| !taken.contains(index));
     let mut plan = Vec::new();
-    for ((preferred, stripe), blobs) in groups {
-        for (blobs, index) in split(blobs).into_iter().zip(&mut indexes) {
-            let placement_group = PlacementGroup {
-                id: PlacementGroupId { upload, index },
-                stamp: 0,
-                blobs,
-                holders: Vec::new(),
+    for ((preferred, stripe, are_deltas), forms) in groups {
+        let max_bytes = if are_deltas { delta_group_bytes(&forms) } else { MAX_PLACEMENT_GROUP_BYTES };
+        for (forms, index) in split(forms, max_bytes).into_iter().zip(&mut indexes) {
+            let (blobs, deltas) = if are_deltas {
+                (Vec::new(), forms)
+            } else {
+                (forms.iter().map(Delta::shard).collect(), Vec::new())
             };
+            let id = PlacementGroupId { upload, index };
+            let placement_group = PlacementGroup { id, stamp: 0, blobs, deltas, holders: Vec::new() };
             plan.push(Planned { placement_group, preferred: preferred.clone(), seed: mix(upload.0, stripe) });
         }
     }
     plan
 }
 
-fn split(blobs: Vec<Blob>) -> Vec<Vec<Blob>> {
-    let mut placement_groups: Vec<Vec<Blob>> = Vec::new();
-    let mut bytes = 0;
-    for blob in blobs {
-        bytes += blob.len;
+/// Saving deltas is mostly hashing, on one thread for each group. So there are enough groups to keep a publish busy.
+fn delta_group_bytes(deltas: &[Delta]) -> u64 {
+    let bytes: u64 = deltas.iter().map(|delta| delta.root.len).sum();
+    bytes.div_ceil(CONCURRENT_PLACEMENT_GROUPS as u64).clamp(MIN_DELTA_GROUP_BYTES, MAX_PLACEMENT_GROUP_BYTES)
+}
+
+fn split(forms: Vec<Delta>, max_bytes: u64) -> Vec<Vec<Delta>> {
+    let mut placement_groups: Vec<Vec<Delta>> = Vec::new();
+    let (mut files, mut bytes) = (0, 0);
+    for form in forms {
+        let own = (form.files().count(), form.root.len);
+        (files, bytes) = (files + own.0, bytes + own.1);
         match placement_groups.last_mut() {
-            Some(last) if last.len() < MAX_PLACEMENT_GROUP_BLOBS && bytes <= MAX_PLACEMENT_GROUP_BYTES => {
-                last.push(blob)
-            }
+            Some(last) if files <= MAX_PLACEMENT_GROUP_BLOBS && bytes <= max_bytes => last.push(form),
             _ => {
-                placement_groups.push(vec![blob]);
-                bytes = blob.len;
+                placement_groups.push(vec![form]);
+                (files, bytes) = own;
             }
         }
     }
@@ -102,7 +109,7 @@ fn split(blobs: Vec<Blob>) -> Vec<Vec<Blob>> {
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::weights::{Manifest, Shard};
+    use tensorkeel_core::weights::{Blob, Manifest, Shard};
     use tensorkeel_core::{Incarnation, NodeId};
 
     use super::*;
@@ -121,25 +128,35 @@ mod tests {
     #[test]
     fn a_large_model_is_striped_and_resumes_as_it_began() {
         let share = whole(0..2000, 235_000_000);
-        let plan = plan_placement_groups(UploadId(1), &share, 0.., &[], &[], PUBLISHER);
+        let plan = plan_placement_groups(UploadId(1), &share, 0.., &[], &Forms::default(), PUBLISHER);
         assert_eq!(plan.iter().map(|planned| planned.placement_group.blobs.len()).sum::<usize>(), 2000);
         assert!(plan.iter().all(|planned| planned.placement_group.blobs.len() <= 4));
         assert_eq!(plan.iter().map(|planned| planned.seed).collect::<BTreeSet<_>>().len(), 14);
 
         let saved: Vec<_> = plan.iter().step_by(2).map(|planned| planned.placement_group.clone()).collect();
         let rest: Vec<_> = plan.into_iter().skip(1).step_by(2).collect();
-        assert_eq!(plan_placement_groups(UploadId(1), &share, 0.., &saved, &[], PUBLISHER), rest);
+        assert_eq!(
+            plan_placement_groups(UploadId(1), &share, 0.., &saved, &Forms::default(), PUBLISHER),
+            rest
+        );
     }
 
     #[test]
     fn a_shared_shard_goes_where_it_is_and_a_repeated_one_is_saved_once() {
-        let mut earlier = plan_placement_groups(UploadId(1), &whole(0..3, 10), 0.., &[], &[], PUBLISHER)
-            .remove(0)
-            .placement_group;
+        let mut earlier =
+            plan_placement_groups(UploadId(1), &whole(0..3, 10), 0.., &[], &Forms::default(), PUBLISHER)
+                .remove(0)
+                .placement_group;
         earlier.holders = [8, 9].map(|key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) }).into();
 
-        let plan =
-            plan_placement_groups(UploadId(2), &whole([0, 2, 5, 5], 10), 0.., &[], &[earlier], PUBLISHER);
+        let plan = plan_placement_groups(
+            UploadId(2),
+            &whole([0, 2, 5, 5], 10),
+            0..,
+            &[],
+            &Forms::new(&[earlier], &[], 4),
+            PUBLISHER,
+        );
 
         let places: Vec<_> =
             plan.iter().map(|plan| (plan.preferred.clone(), plan.placement_group.blobs.len())).collect();

@@ -5,6 +5,7 @@
 mod attachments;
 mod calm;
 mod cuts;
+mod deltas;
 mod drives;
 mod emptied;
 mod groups;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
-use tensorkeel_client::{Error, Name, Published, Source, Writer};
+use tensorkeel_client::{Error, Name, PublishOptions, Published, Source, Writer};
 use tensorkeel_simcluster::{Shape, Sim, story};
 
 /// Each writer has a shard of its own, one with the same bytes as the others', and one that all have.
@@ -24,7 +24,7 @@ async fn write(
     let writer = Writer { index, count, attempt: Name::new(attempt)? };
     sim.client(host)
         .with_timeout(Duration::from_secs(20))
-        .publish_as(Some(writer), "model", "1", source, |_| {})
+        .publish_as(PublishOptions { writer: Some(writer), base: None }, "model", "1", source, |_| {})
         .await
 }
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
-use tensorkeel_client::{Progress, Published, Source};
+use tensorkeel_client::{Progress, PublishOptions, Published, Source};
 use tensorkeel_core::weights::VersionName;
 
 use crate::output::{Output, counted};
@@ -24,6 +24,9 @@ pub(crate) struct Args {
     version: Option<String>,
     /// A folder, a file, or s3://BUCKET/PREFIX with the usual AWS_ variables
     source: String,
+    /// Save only what differs from this version or alias
+    #[arg(long, value_name = "VERSION")]
+    base: Option<String>,
     /// Once it is saved, point this alias at it
     #[arg(long, value_name = "NAME")]
     alias: Option<VersionName>,
@@ -56,7 +59,8 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
         bar.set_position(done_bytes);
     };
-    let outcome = client.publish_with(&model, &version, Source::parse(&args.source), show).await;
+    let options = PublishOptions { writer: None, base: args.base };
+    let outcome = client.publish_as(options, &model, &version, Source::parse(&args.source), show).await;
     bar.finish_and_clear();
     let Published { upload, sent_bytes } = outcome?;
     if let Some(alias) = &args.alias {

@@ -42,9 +42,13 @@ impl RawBlob {
         &self.hashes
     }
 
+    pub(super) fn read_unverified(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.calls.make(|| self.file.read_exact_at(buffer, offset))
+    }
+
     pub(super) fn read_chunk(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
         let blob = self.hashes.blob();
-        self.calls.make(|| self.file.read_exact_at(buffer, blob.chunk_range(index).start))?;
+        self.read_unverified(blob.chunk_range(index).start, buffer)?;
         if Safeguard::VerifyReads.is_on() && !self.hashes.verify(index, buffer) {
             return Err(damaged(&blob, &format!("chunk {index}")));
         }

@@ -7,6 +7,7 @@
 mod calls;
 mod file;
 mod lock;
+mod shard;
 mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use calls::Calls;
 use file::RawBlob;
 pub(super) use file::{BlobWriter, each_chunk};
 pub(super) use lock::PlacementGroupLock;
+pub(crate) use shard::ShardFile;
 use space::Claims;
 pub(super) use space::{Claim, Shortage};
 

@@ -59,6 +59,7 @@ fn placement_group(upload: &Upload, index: u32, shards: u32) -> PlacementGroup {
     let blobs = (0..shards)
         .map(|shard| Blob { len: 235_000_000, ..Blob::of(&(index * shards + shard).to_le_bytes()) });
     PlacementGroup {
+        deltas: Vec::new(),
         id: PlacementGroupId { upload: upload.id, index },
         stamp: 0,
         blobs: blobs.collect(),
