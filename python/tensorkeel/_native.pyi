@@ -53,7 +53,13 @@ class Client:
     def prune(self, model: str, keep_last: int, timeout: float | None) -> Call[list[str]]: ...
     def delete_version(self, model: str, version: str, timeout: float | None) -> Call[None]: ...
     def weights(
-        self, model: str, version: str, shards: Sequence[str] | None, wait: bool, timeout: float | None
+        self,
+        model: str,
+        version: str,
+        shards: Sequence[str] | None,
+        wait: bool,
+        upcoming: bool,
+        timeout: float | None,
     ) -> Call[Weights]: ...
 
 @final

@@ -41,6 +41,7 @@ class Client(ClientHandle):
         *,
         shards: Sequence[str] | None = None,
         wait: bool = True,
+        upcoming: bool = False,
         timeout: float | None = None,
     ) -> Weights:
         """Brings a version, or only the named ``shards`` of it, into this node's memory and pins it there.
@@ -48,8 +49,11 @@ class Client(ClientHandle):
         ``version`` may be an alias. Raises `Miss` if there is no such version or shard, and `Full` if it does
         not fit. With ``wait=False`` it returns at once, and each shard can be used as soon as it has arrived;
         ``timeout`` then applies to each wait. What has arrived is kept, so a repeated call resumes.
+
+        With ``upcoming=True`` it first waits until the version is saved, and loads it while it is being
+        published. `Miss` then means that it was not saved within ``timeout``.
         """
-        return Weights(self._native.weights(model, version, shards, wait, timeout).wait(), timeout)
+        return Weights(self._native.weights(model, version, shards, wait, upcoming, timeout).wait(), timeout)
 
     def publish(
         self,

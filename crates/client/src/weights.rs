@@ -67,8 +67,23 @@ impl Client {
 
     /// Starts to load the named shards, or all, and returns without waiting for any.
     pub async fn open_weights(&self, model: &str, version: &str, shards: Option<&[&str]>) -> Result<Weights> {
-        let request = Request::Weights(WeightsRequest::Open(select(model, version, shards)?));
-        let deadline = self.deadline();
+        self.pin_weights(WeightsRequest::Open(select(model, version, shards)?)).await
+    }
+
+    /// As [`Self::open_weights`], but first waits until the version is saved. Its shards load while it is being published.
+    ///
+    /// It is an [`Error::Miss`] if the version is not saved within the timeout.
+    pub async fn open_upcoming_weights(
+        &self,
+        model: &str,
+        version: &str,
+        shards: Option<&[&str]>,
+    ) -> Result<Weights> {
+        self.pin_weights(WeightsRequest::OpenUpcoming(select(model, version, shards)?)).await
+    }
+
+    async fn pin_weights(&self, request: WeightsRequest) -> Result<Weights> {
+        let (request, deadline) = (Request::Weights(request), self.deadline());
         let connection = self.connection(deadline).await?;
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let opened = answered!(response, Response::Weights(WeightsResponse::Opened(opened)) => opened)?;

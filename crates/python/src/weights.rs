@@ -22,6 +22,7 @@ impl Client {
         version: String,
         shards: Option<Vec<String>>,
         wait: bool,
+        upcoming: bool,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let (limit, client) = (timeout.0, self.within(timeout)?);
@@ -29,7 +30,10 @@ impl Client {
             let start = std::time::Instant::now();
             let shards: Option<Vec<&str>> =
                 shards.as_ref().map(|names| names.iter().map(String::as_str).collect());
-            let weights = client.open_weights(&model, &version, shards.as_deref()).await?;
+            let weights = match upcoming {
+                true => client.open_upcoming_weights(&model, &version, shards.as_deref()).await?,
+                false => client.open_weights(&model, &version, shards.as_deref()).await?,
+            };
             if wait {
                 weights.with_timeout(limit.saturating_sub(start.elapsed())).shards().await?;
             }

@@ -30,10 +30,12 @@ class Client(ClientHandle):
         *,
         shards: Sequence[str] | None = None,
         wait: bool = True,
+        upcoming: bool = False,
         timeout: float | None = None,
     ) -> Weights:
         """See `tensorkeel.Client.weights`."""
-        return Weights(await complete(self._native.weights(model, version, shards, wait, timeout)), timeout)
+        call = self._native.weights(model, version, shards, wait, upcoming, timeout)
+        return Weights(await complete(call), timeout)
 
     async def publish(
         self,

@@ -162,7 +162,10 @@ impl Request {
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
                 | Self::Weights(
-                    WeightsRequest::Open(_) | WeightsRequest::Describe(..) | WeightsRequest::Await(_)
+                    WeightsRequest::Open(_)
+                        | WeightsRequest::OpenUpcoming(_)
+                        | WeightsRequest::Describe(..)
+                        | WeightsRequest::Await(_)
                 )
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })

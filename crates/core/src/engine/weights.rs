@@ -13,6 +13,8 @@ use crate::{Error, Name};
 pub enum WeightsRequest {
     /// Pins room for some shards and starts to load them. Answered by [`WeightsResponse::Opened`].
     Open(Selection),
+    /// The same, but it waits until the version is saved, and loads it while it is being published.
+    OpenUpcoming(Selection),
     /// Lists a version's shards, and loads none. Answered by [`WeightsResponse::Described`].
     Describe(ModelName, VersionName),
     /// Waits for shards that the caller has pinned. Answered by [`WeightsResponse::Places`].

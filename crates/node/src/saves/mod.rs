@@ -6,6 +6,7 @@
 //! take them and, if they have a record, named those in such a transaction. A part that cannot be finished
 //! takes one such host. Loading weights into memory is not done here.
 
+mod audience;
 mod disk;
 mod feed;
 mod idle_uploads;
@@ -44,6 +45,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
+pub(crate) use self::audience::{Audience, News, SIGN_UP_PERIOD};
 pub(crate) use self::disk::{Disk, ShardFile};
 use self::idle_uploads::IdleUploads;
 pub(crate) use self::last_copies::LastCopies;
@@ -51,6 +53,7 @@ use self::models::{Models, within};
 use self::order::{Asker, Holding, Keep, Refusal};
 use self::repairer::Repairer;
 pub(crate) use self::repairer::Tally;
+pub(crate) use self::replica_writer::Arrivals;
 use self::replica_writer::ReplicaWriter;
 pub(crate) use self::writers::Writers;
 use crate::Config;
@@ -87,7 +90,7 @@ impl Saves {
         // SAFETY: ignoring a signal installs no handler. A limit on file size then fails a write, not the node.
         unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
         disk.set_hung_after(config.upkeep.repair_after);
-        let replica_writer = ReplicaWriter { me, disk, streams };
+        let replica_writer = ReplicaWriter { me, disk, streams, arrivals: Arc::default() };
         let serving = replica_writer.clone();
         replica_writer.streams.serve(Service::Saves, move |_, stream| serving.serve(stream));
 
@@ -118,6 +121,16 @@ impl Saves {
     /// Whether this node is stopping, and copies what no other host keeps. Nothing else should use its link meanwhile.
     pub(crate) fn is_handing_over(&self) -> bool {
         self.is_handing_over.get()
+    }
+
+    /// The nodes that wait for versions.
+    pub(crate) fn audience(&self) -> &Rc<Audience> {
+        &self.writers.audience
+    }
+
+    /// Lets this node save what it is loading anyway without fetching it a second time.
+    pub(crate) fn take_from(&self, arrivals: Arc<dyn Arrivals>) {
+        self.replica_writer.arrivals.get_or_init(|| arrivals);
     }
 
     /// This node's disk.

@@ -19,12 +19,21 @@ pub(super) struct Keep {
     pub(super) supplied: BTreeSet<Blob>,
     /// Deltas among them that nobody has rebuilt yet. There is no receipt unless each makes its shard.
     pub(super) unproven: Vec<Delta>,
+    /// The holder is loading them into its memory.
+    pub(super) are_arriving: bool,
 }
 
 impl Keep {
     /// An order whose asker has no bytes.
     pub(super) fn new(placement_group: PlacementGroupId, blobs: Vec<Blob>, sources: Vec<NodeId>) -> Self {
-        Self { placement_group, blobs, sources, supplied: BTreeSet::new(), unproven: Vec::new() }
+        Self {
+            placement_group,
+            blobs,
+            sources,
+            supplied: BTreeSet::new(),
+            unproven: Vec::new(),
+            are_arriving: false,
+        }
     }
 }
 

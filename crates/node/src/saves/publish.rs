@@ -31,6 +31,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
 use tracing::{debug, info, warn};
 
+use super::audience::Previews;
 use super::feed::Feed;
 use super::models::failed;
 use super::order::{Asker, Refusal};
@@ -147,6 +148,7 @@ struct Publish<'a> {
     no_room: RefCell<BTreeMap<NodeId, (Member, Refusal)>>,
     /// Held for a placement group's first copy, so that no holder waits for the publisher while it serves another.
     first_copy: Mutex<()>,
+    previews: Previews,
 }
 
 impl<'a> Publish<'a> {
@@ -188,7 +190,7 @@ impl<'a> Publish<'a> {
         let upload = model.versions.remove(version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
-        let (verified, refusals, no_room, first_copy) = Default::default();
+        let (verified, refusals, no_room, first_copy, previews) = Default::default();
         let own =
             share.manifest.shards().iter().map(|shard| shard.blob).filter(|it| !share.others.contains(it));
         let supplies = own.chain(patches.iter().map(|it| it.patch)).chain([blob]).collect();
@@ -205,11 +207,20 @@ impl<'a> Publish<'a> {
             refusals,
             no_room,
             first_copy,
+            previews,
         })
     }
 
     /// A publisher that has no seat takes one of `seats` while it saves.
     async fn finish(self, seats: Option<&Semaphore>) -> Result<Upload> {
+        let audience = self.saves.audience();
+        tokio::select! {
+            saved = self.save_all(seats) => saved.inspect(|upload| audience.announce(upload.clone())),
+            never = self.previews.follow(audience, &self.upload) => never,
+        }
+    }
+
+    async fn save_all(&self, seats: Option<&Semaphore>) -> Result<Upload> {
         let Upload { id, model, version, .. } = &self.upload;
         let mut rounds = 0;
         while rounds < MAX_ROUNDS {
@@ -284,21 +295,23 @@ impl<'a> Publish<'a> {
     async fn save(
         &self,
         upload: &Upload,
-        Planned { placement_group, preferred, seed }: Planned,
+        Planned { placement_group, mut preferred, seed }: Planned,
     ) -> Result<bool> {
         // Patches are small, so nobody waits long while the publisher sends another group's.
         let mut turn =
             OptionFuture::from(placement_group.deltas.is_empty().then(|| self.first_copy.lock())).await;
-        let mut contents = placement_group.clone();
+        let (mut contents, mut loaders) = (placement_group.clone(), Vec::new());
         // One that has no room is passed over for this placement group alone. It keeps the others, and may take more.
         let (mut receipts, mut full) = (Vec::<NodeId>::new(), BTreeSet::new());
+        let likely = preferred.clone();
         let holders = loop {
             let holders = self.hosts().without(&full).choose(preferred.iter().copied(), seed);
             let holders = holders.ok_or_else(|| self.too_few_hosts())?;
             let Some(holder) = holders.iter().find(|it| !receipts.contains(&it.id)) else { break holders };
-            let sources = receipts.iter().map(|id| id.key).chain(preferred.iter().copied());
+            let sources = receipts.iter().map(|id| id.key).chain(likely.iter().copied());
             let mut order = self.saves.order(upload, &contents, sources);
             order.supplied = order.blobs.iter().copied().filter(|it| self.supplies.contains(it)).collect();
+            order.are_arriving = loaders.contains(&holder.id);
             // The other holders' files have the same hashes, so one proof is enough.
             if receipts.is_empty() && contents.stamp == 0 {
                 let is_new = |it: &&Delta| it.patches().last().is_some_and(|it| self.supplies.contains(&it));
@@ -315,6 +328,17 @@ impl<'a> Publish<'a> {
             match receipt {
                 Ok(()) => {
                     drop(turn.take());
+                    if receipts.is_empty() {
+                        let shown = self.previews.show(self.saves.audience(), upload, &contents, holder.id);
+                        // A node that loads the group anyway can hold it at no cost to any link.
+                        if contents.deltas.is_empty()
+                            && holders.iter().skip(1).any(|it| !preferred.contains(&it.id.key))
+                        {
+                            loaders = shown.await.unwrap_or_default();
+                            loaders.sort_by_key(|id| id.key.0 ^ seed);
+                            preferred.extend([&holder.id].into_iter().chain(&loaders).map(|id| id.key));
+                        }
+                    }
                     receipts.push(holder.id);
                 }
                 Err(refusal @ Refusal::NoRoom { .. }) => {

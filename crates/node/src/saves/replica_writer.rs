@@ -5,7 +5,7 @@
 //! `Ok` is a *receipt*: every blob was verified during this very call, and would survive a power cut.
 //! Everything here blocks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -27,6 +27,13 @@ pub(super) struct ReplicaWriter {
     pub(super) me: NodeId,
     pub(super) disk: Arc<Disk>,
     pub(super) streams: Streams,
+    pub(super) arrivals: Arc<OnceLock<Arc<dyn Arrivals>>>,
+}
+
+/// The shards that this node is loading into memory.
+pub(crate) trait Arrivals: Send + Sync {
+    /// Passes each chunk of `blob` to `sink` once it is here. It fails if none comes for a while. Blocks.
+    fn read(&self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
 }
 
 impl ReplicaWriter {
@@ -141,13 +148,14 @@ impl ReplicaWriter {
         asker: &mut dyn Asker,
     ) -> Result<(), Refusal> {
         let mut sources: Vec<_> = order.sources.iter().copied().filter(|&source| source != self.me).collect();
-        let mut outcome = Ok(());
+        let (mut outcome, mut are_arriving) = (Ok(()), order.are_arriving);
         for &blob in &order.blobs {
             asker.advanced(0).map_err(silent)?;
             let may_write = no_room.is_none() || self.disk.has(&blob);
             let kept = lock.adopt(blob, |bytes| asker.advanced(bytes as u64)).map_err(from_disk)?
                 || may_write
-                    && (self.pull(lock, blob, &mut sources, asker)?
+                    && (self.take_arriving(lock, blob, &mut are_arriving, asker)?
+                        || self.pull(lock, blob, &mut sources, asker)?
                         || (order.supplied.contains(&blob) && take_supply(lock, blob, asker)?)
                         || self.piece_together(lock, blob, &mut sources, asker)?);
             // One blob that is lost must not keep the others from being mended.
@@ -156,6 +164,24 @@ impl ReplicaWriter {
             }
         }
         outcome
+    }
+
+    /// Takes `blob` from memory. A load that has failed once is not waited for again.
+    fn take_arriving(
+        &self,
+        lock: &mut PlacementGroupLock,
+        blob: Blob,
+        are_arriving: &mut bool,
+        asker: &mut dyn Asker,
+    ) -> Result<bool, Refusal> {
+        let Some(arrivals) = self.arrivals.get().filter(|_| *are_arriving) else { return Ok(false) };
+        let mut writer = lock.writer(blob);
+        let read = arrivals.read(blob, &mut |bytes| {
+            writer.write(bytes);
+            asker.advanced(bytes.len() as u64)
+        });
+        *are_arriving = read.is_ok() && lock.put(writer).map_err(from_disk)?;
+        Ok(*are_arriving)
     }
 
     /// Tries each source in turn, and strikes off those that are dead or silent.

@@ -42,6 +42,7 @@ async fn a_bit_that_flips_on_the_wire_earns_no_receipt() {
         let ((me, transport), dir) = (start("replica_writer"), tempfile::tempdir().unwrap());
         [&liar, &honest].into_iter().for_each(|peer| transport.links.set_member(peer));
         let replica_writer = ReplicaWriter {
+            arrivals: Default::default(),
             me: me.id,
             disk: Disk::load(dir.path()).unwrap(),
             streams: transport.streams.clone(),
@@ -77,6 +78,7 @@ async fn a_newcomer_that_cannot_fetch_is_supplied_and_is_not_blamed_for_what_nob
         let [here, there] =
             [(&me, &ours, &dirs[0]), (&newcomer, &theirs, &dirs[1])].map(|(member, transport, dir)| {
                 ReplicaWriter {
+                    arrivals: Default::default(),
                     me: member.id,
                     disk: Disk::load(dir.path()).unwrap(),
                     streams: transport.streams.clone(),
@@ -114,7 +116,12 @@ async fn an_order_that_cannot_fit_writes_nothing_new_and_deletes_nothing() {
         let ((me, transport), dir) = (start("replica_writer"), tempfile::tempdir().unwrap());
         transport.links.set_member(&honest);
         let disk = Disk::load(dir.path()).unwrap();
-        let writer = ReplicaWriter { me: me.id, disk: disk.clone(), streams: transport.streams.clone() };
+        let writer = ReplicaWriter {
+            arrivals: Default::default(),
+            me: me.id,
+            disk: disk.clone(),
+            streams: transport.streams.clone(),
+        };
 
         blocking(move || {
             let placement_group = PlacementGroupId { upload: UploadId(1), index: 0 };

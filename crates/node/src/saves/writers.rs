@@ -3,14 +3,15 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tensorkeel_core::weights::{Blob, Manifest};
-use tensorkeel_core::{Digest, Result};
+use tensorkeel_core::weights::{Blob, Manifest, ModelName, VersionName};
+use tensorkeel_core::{Digest, NodeId, Result};
 use tensorkeel_protocol::fanout::{Topic, rank_trackers};
 use tensorkeel_protocol::saving::{Meetings, Part, Share};
 use tensorkeel_transport::{Channel, Links};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::audience::Audience;
 use super::feed::Feed;
 use super::order::Asker;
 use super::publish::publisher_left;
@@ -26,6 +27,7 @@ const PATIENCE: std::time::Duration = Meetings::PERIOD.saturating_mul(10);
 pub(crate) struct Writers {
     /// A part, and whether its share is wanted. The answer has the bytes that all writers have done.
     calls: Rc<Calls<(Part, bool), Standing>>,
+    pub(super) audience: Rc<Audience>,
     directory: Rc<Directory>,
     clock: Clock,
     meetings: RefCell<Meetings>,
@@ -36,8 +38,9 @@ type Standing = (u64, Option<Share>);
 
 impl Writers {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, clock: Clock) -> Rc<Self> {
+        let audience = Audience::start(links.clone(), directory.clone());
         let (calls, (meetings, completed)) = (Calls::new(links, Channel::Writers), Default::default());
-        let this = Rc::new(Self { calls, directory, clock, meetings, completed });
+        let this = Rc::new(Self { calls, audience, directory, clock, meetings, completed });
         let asked = this.clone();
         this.calls.serve(move |(part, wants_share), _| asked.clone().answer(part, wants_share));
         this
@@ -73,10 +76,8 @@ impl Writers {
         }
     }
 
-    /// They meet on an owner of a shard, since takeovers remove the dead from those.
     async fn ask(&self, part: Part, wants_share: bool) -> Option<Result<Standing>> {
-        let topic = Topic(Digest::of(format!("{}@{}", part.model, part.version).as_bytes()));
-        let host = *rank_trackers(topic, self.directory.machine().topology().owners()).first()?;
+        let host = meeting_place(&self.directory, &part.model, &part.version)?;
         self.calls.call(host, (part, wants_share), Instant::now() + PATIENCE).await
     }
 
@@ -94,6 +95,16 @@ impl Writers {
         }
         Ok((done_bytes, share?))
     }
+}
+
+/// It is an owner of a shard, since takeovers remove the dead from those.
+pub(super) fn meeting_place(
+    directory: &Directory,
+    model: &ModelName,
+    version: &VersionName,
+) -> Option<NodeId> {
+    let topic = Topic(Digest::of(format!("{model}@{version}").as_bytes()));
+    rank_trackers(topic, directory.machine().topology().owners()).first().copied()
 }
 
 async fn saved_manifest(saves: &Saves, part: &Part) -> Option<Manifest> {

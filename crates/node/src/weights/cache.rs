@@ -2,6 +2,7 @@
 //!
 //! Versions and engines that want the same bytes share one copy. This keeps none of them: `holds` and the store do.
 
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -14,6 +15,9 @@ use tensorkeel_core::weights::{Blob, ChunkHashes};
 use tensorkeel_memory::{ChunkDraft, Extent};
 use tensorkeel_protocol::fanout::Topic;
 use tokio::sync::Notify;
+
+use super::spread::STALL;
+use crate::saves::Arrivals;
 
 /// Any thread may look shards up.
 #[derive(Debug, Default)]
@@ -54,6 +58,16 @@ impl WeightCache {
             shard
         };
         shards.map(place).collect()
+    }
+}
+
+impl Arrivals for WeightCache {
+    fn read(&self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        let shard = self.get(&blob).ok_or(io::ErrorKind::NotFound)?;
+        (0..blob.chunks()).try_for_each(|index| {
+            shard.wait_for_chunk(index, STALL);
+            sink(shard.extent.chunk(index).ok_or(io::ErrorKind::TimedOut)?)
+        })
     }
 }
 

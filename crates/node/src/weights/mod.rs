@@ -15,6 +15,7 @@ mod relay;
 mod rollout;
 mod scrub;
 mod spread;
+mod upcoming;
 mod usage;
 
 use std::cell::RefCell;
@@ -39,6 +40,7 @@ use self::holds::Holds;
 use self::relay::Relay;
 use self::rollout::Order;
 use self::spread::{Cargo, Load, Spread};
+use self::upcoming::Upcoming;
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -63,6 +65,7 @@ pub(crate) struct Weights {
     /// Told whenever a load that has stalled finds its version deleted or lost.
     stalled_for_good: Notify,
     declared: Declared,
+    upcoming: Upcoming,
     orders: Rc<Calls<(Order, Selection, Moment), LoadProgress>>,
     usage: Rc<Calls<ModelName, BTreeSet<VersionName>>>,
 }
@@ -76,6 +79,14 @@ struct Opening {
     load: Load,
     /// Kept so that the version opens again without anybody's help.
     _manifest: Load,
+}
+
+impl Opening {
+    fn pin(mut self, engine: &Engine) -> Result<WeightsResponse> {
+        let (version, stale, shards) = (self.version.clone(), self.stale, std::mem::take(&mut self.shards));
+        let bytes = shards.iter().map(|shard| shard.blob.len).sum();
+        Ok(WeightsResponse::Opened(Opened { pin: engine.pin(self, bytes)?, version, stale, shards }))
+    }
 }
 
 /// All that travels on [`Channel::Weights`].
@@ -112,6 +123,7 @@ impl Weights {
             spreads: RefCell::default(),
             stalled_for_good: Notify::new(),
             declared: Declared::new(&config.data_dir),
+            upcoming: Upcoming::default(),
             orders: Calls::new(links.clone(), Channel::Rollouts),
             usage: Calls::new(links.clone(), Channel::WeightsInUse),
         });
@@ -132,6 +144,9 @@ impl Weights {
             let this = this.clone();
             async move { Ok(usage::here(&this, &model).await) }
         });
+        let this = weights.clone();
+        weights.saves.audience().listen(move |news| upcoming::hear(this.clone(), news));
+        weights.saves.take_from(weights.cache.clone());
         tokio::task::spawn_local(declared::follow_deletions(weights.clone()));
         weights
     }
@@ -159,12 +174,10 @@ impl Weights {
         deadline: Instant,
     ) -> Result<WeightsResponse> {
         Ok(match request {
-            WeightsRequest::Open(selection) => {
-                let mut opening = self.open(&selection, deadline).await?;
-                let (version, stale) = (opening.version.clone(), opening.stale);
-                let shards = std::mem::take(&mut opening.shards);
-                let bytes = shards.iter().map(|shard| shard.blob.len).sum();
-                WeightsResponse::Opened(Opened { pin: engine.pin(opening, bytes)?, version, stale, shards })
+            WeightsRequest::Open(selection) => self.open(&selection, deadline).await?.pin(engine)?,
+            WeightsRequest::OpenUpcoming(selection) => {
+                let (located, begun) = upcoming::wait_for(self, &selection, deadline).await?;
+                self.open_located(&selection, located, begun, deadline).await?.pin(engine)?
             }
             WeightsRequest::Describe(model, version) => {
                 let located = self.saves.locate(&model, &version, deadline).await?;
@@ -186,11 +199,22 @@ impl Weights {
 
     async fn open(self: &Rc<Self>, selection: &Selection, deadline: Instant) -> Result<Opening> {
         let located = self.saves.locate(&selection.model, &selection.version, deadline).await?;
+        self.open_located(selection, located, Vec::new(), deadline).await
+    }
+
+    async fn open_located(
+        self: &Rc<Self>,
+        selection: &Selection,
+        located: Located,
+        begun: Vec<Load>,
+        deadline: Instant,
+    ) -> Result<Opening> {
         let (manifest, manifest_load) = self.manifest(&located, deadline).await?;
         let wanted = select(&manifest, selection.shards.as_deref())?;
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();
         let blobs = manifest.shards().iter().map(|shard| shard.blob).collect();
-        let load = self.spread(Cargo::Shards, &located, blobs).load(&located, wanted, deadline).await?;
+        let load =
+            self.spread(Cargo::Shards, &located, blobs).load_after(begun, &located, wanted, deadline).await?;
         let Located { upload, read_at, stale, .. } = located;
         Ok(Opening { version: upload.version, read_at, stale, shards, load, _manifest: manifest_load })
     }

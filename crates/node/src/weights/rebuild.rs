@@ -54,7 +54,9 @@ impl Rebuild {
 
     /// Ends once all shards have been tried, or no patch arrives any more. The caller holds the shards.
     pub(super) async fn run(self, weights: Rc<Weights>, located: Located) {
-        let needed = BTreeSet::from_iter(self.jobs.iter().flat_map(|job| &job.patches));
+        let is_due = |(job, _): &(&Job, _)| weights.cache.get(&job.shard).is_some_and(|it| !it.is_complete());
+        let jobs = Vec::from_iter(self.jobs.iter().zip(&self.bases.residents).filter(is_due));
+        let needed = BTreeSet::from_iter(jobs.iter().flat_map(|(job, _)| &job.patches));
         let all = Vec::from_iter(located.deltas().flat_map(Delta::patches));
         let wanted = (0..).zip(&all).filter(|(_, patch)| needed.contains(patch)).map(|(at, _)| at).collect();
         let spread = weights.spread(Cargo::Patches, &located, all);
@@ -68,7 +70,7 @@ impl Rebuild {
             }
             Some(())
         };
-        let jobs = stream::iter(self.jobs.iter().zip(&self.bases.residents)).map(rebuild);
+        let jobs = stream::iter(jobs).map(rebuild);
         jobs.buffer_unordered(weights.processors.min(MAX_LANES)).all(async |it| it.is_some()).await;
     }
 }

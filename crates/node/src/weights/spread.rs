@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::future::OptionFuture;
 use tensorkeel_core::engine::LoadProgress;
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Delta, Located, ModelName, VersionName};
@@ -38,6 +39,8 @@ pub(super) enum Cargo {
     Manifest,
     Shards,
     Patches,
+    /// The shards of one placement group, before the version is saved.
+    Preview,
 }
 
 impl Cargo {
@@ -52,7 +55,7 @@ pub(super) struct Load {
     spread: Rc<Spread>,
     want: Rc<Want>,
     hold: Hold,
-    _rebuild: Option<AbortOnDropHandle<()>>,
+    _short_cuts: Option<AbortOnDropHandle<()>>,
 }
 
 /// What one load asked for.
@@ -61,7 +64,7 @@ struct Want {
     shards: ShardSet,
     /// Nothing arrives any more, and at the last lookup the version was not saved, or one of these shards was lost.
     is_in_vain: Cell<bool>,
-    /// Some are being rebuilt from patches. None is asked for until it is known which are left.
+    /// Some are coming as previews, or being rebuilt from patches. None is asked for until it is known which are left.
     is_deferred: Cell<bool>,
 }
 
@@ -161,6 +164,17 @@ impl Spread {
         shards: ShardSet,
         deadline: Instant,
     ) -> Result<Load> {
+        self.load_after(Vec::new(), located, shards, deadline).await
+    }
+
+    /// The same, but the loads that have `begun` bring what they can first.
+    pub(super) async fn load_after(
+        self: Rc<Self>,
+        begun: Vec<Load>,
+        located: &Located,
+        shards: ShardSet,
+        deadline: Instant,
+    ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
         let mut rebuild =
             Rebuild::plan(&self.weights, located, &blobs).filter(|_| self.cargo != Cargo::Patches);
@@ -176,27 +190,25 @@ impl Spread {
             name,
             shards,
             is_in_vain: Cell::new(false),
-            is_deferred: Cell::new(rebuild.is_some()),
+            is_deferred: Cell::new(rebuild.is_some() || !begun.is_empty()),
         });
         self.wants.borrow_mut().push(want.clone());
         self.relocate(located.clone());
         self.follow_wants();
-        let _rebuild = rebuild.map(|rebuild| self.start_rebuild(rebuild, located, want.clone()));
-        Ok(Load { spread: self, want, hold, _rebuild })
-    }
-
-    fn start_rebuild(
-        self: &Rc<Self>,
-        rebuild: Rebuild,
-        located: &Located,
-        want: Rc<Want>,
-    ) -> AbortOnDropHandle<()> {
-        let (this, rebuild) = (Rc::downgrade(self), rebuild.run(self.weights.clone(), located.clone()));
-        AbortOnDropHandle::new(spawn_local(async move {
+        let (this, deferred) = (Rc::downgrade(&self), want.clone());
+        let rebuild = OptionFuture::from(rebuild.map(|it| it.run(self.weights.clone(), located.clone())));
+        let short_cuts = async move {
+            for load in begun {
+                if load.arrival_of(load.residents()).await.is_none() {
+                    break;
+                }
+            }
             rebuild.await;
-            want.is_deferred.set(false);
+            deferred.is_deferred.set(false);
             this.upgrade().inspect(Self::follow_wants);
-        }))
+        };
+        let _short_cuts = want.is_deferred.get().then(|| AbortOnDropHandle::new(spawn_local(short_cuts)));
+        Ok(Load { spread: self, want, hold, _short_cuts })
     }
 
     /// How far the wanted shards of each version have loaded; nothing if these are other blobs.

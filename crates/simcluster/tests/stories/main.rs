@@ -23,5 +23,6 @@ mod seats;
 mod simulator;
 mod states;
 mod training;
+mod upcoming;
 mod weights;
 mod writers;

@@ -105,6 +105,10 @@ pub enum Channel {
     WeightsInUse,
     /// The parts that several writers have of one version.
     Writers,
+    /// Which nodes wait for a version that is not saved yet.
+    Audience,
+    /// What a publisher tells those nodes.
+    Previews,
     /// Operators' questions about the whole cluster.
     Operator,
     /// The links' own questions to their helpers.
