@@ -247,3 +247,35 @@ def test_a_version_without_a_copy_is_listed_as_lost(small_cluster: tk.LocalClust
 def settled_copies(cluster: tk.LocalCluster) -> int:
     statuses = [cluster.connect(host).status() for host in range(3)]
     return sum(status["saved_shards"] - status["unsettled_shards"] for status in statuses)
+
+
+def test_a_step_is_sent_as_its_changes_to_a_host_that_waits_for_it(shared_cluster: tk.LocalCluster) -> None:
+    trainer, replica, weights = (
+        shared_cluster.connect(0),
+        shared_cluster.connect(1),
+        bytearray(os.urandom(1 << 20)),
+    )
+    trainer.publish("stepping", "1", {"w": weights})
+    weights[::1000] = bytes(len(weights[::1000]))
+
+    with ThreadPoolExecutor() as pool:
+        upcoming = pool.submit(replica.weights, "stepping", "2", upcoming=True, timeout=300)
+        assert trainer.publish("stepping", "2", {"w": weights}, base="1", timeout=300)["sent_bytes"] < 5000
+
+    assert upcoming.result().shards["w"] == weights
+    with pytest.raises(tk.Miss, match="the base stepping@9"):
+        trainer.publish("stepping", "3", {"w": weights}, base="9")
+
+
+def test_a_patch_of_weights_that_changed_after_they_were_hashed_is_not_saved(
+    shared_cluster: tk.LocalCluster,
+) -> None:
+    trainer, weights = shared_cluster.connect(0), bytearray(os.urandom(1 << 20))
+    trainer.publish("hasty", "1", {"w": weights})
+    weights[0] ^= 1
+
+    def go_on_training(stage: str, *_: int) -> None:
+        weights[9] ^= stage == "hashing"
+
+    with pytest.raises(ValueError, match="changed while it was being published"):
+        trainer.publish("hasty", "2", {"w": weights}, base="1", progress=go_on_training, timeout=300)

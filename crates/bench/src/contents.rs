@@ -169,6 +169,19 @@ impl Contents {
     }
 }
 
+/// `shard` with each of its 16-bit values changed with the probability `share`. The `seed` fixes which, and how.
+pub(crate) fn changed(shard: &[u8], share: f64, seed: u64) -> Bytes {
+    let (mut bytes, mut draws) = (shard.to_vec(), (mix(seed) >> 1..).map(mix));
+    let mut values = bytes.as_chunks_mut::<2>().0.iter_mut();
+    while let Some(draw) = draws.next().filter(|_| share > 0.0) {
+        // The gaps between independent choices have a geometric distribution.
+        let uniform = ((draw >> 16) + 1) as f64 / (1u64 << 48) as f64;
+        let Some(value) = values.nth((uniform.ln() / (-share).ln_1p()) as usize) else { break };
+        *value = (u16::from_le_bytes(*value) ^ (draw as u16).max(1)).to_le_bytes();
+    }
+    bytes.into()
+}
+
 /// Memory for every window, filled with what `word` makes of random numbers.
 fn pool(word: impl Fn(u64) -> u64 + Sync) -> MmapMut {
     let mut pool =
@@ -235,6 +248,14 @@ mod tests {
             let bits: f64 =
                 shares.iter().filter(|share| **share > 0.0).map(|share| -share * share.log2()).sum();
             assert!((bits - 2.85).abs() < 0.03, "{bits}");
+        }
+    }
+
+    #[test]
+    fn a_step_changes_its_share_of_the_values() {
+        for (share, least, most) in [(0.0, 0, 0), (0.02, 1850, 2150), (1.0, 100_000, 100_000)] {
+            let count = changed(&[0; 200_000], share, 1).chunks(2).filter(|value| *value != [0, 0]).count();
+            assert!((least..=most).contains(&count), "{count}");
         }
     }
 

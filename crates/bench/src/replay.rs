@@ -69,11 +69,9 @@ impl Replay {
             Op::Free { session } => sessions.free(session),
             Op::Move { session, to } => sessions.move_to(session, to),
             Op::Fault(fault) => self.faults.start(&self.runtime, fault, self.unfinished.lend()),
-            Op::Publish { ref model, ref version, host, shards, shard_bytes } => {
-                self.models.publish(model, version, host, (shards, shard_bytes), self.unfinished.lend());
-            }
-            Op::Load { ref model, ref version, ref hosts } => {
-                self.models.load(model, version, hosts, timing, self.unfinished.lend());
+            Op::Publish(ref publish) => self.models.publish(publish.clone(), timing, self.unfinished.lend()),
+            Op::Load { ref model, ref version, ref hosts, parts } => {
+                self.models.load(model, version, (hosts, parts), timing, self.unfinished.lend());
             }
             Op::Unload { ref model, ref version, ref hosts } => self.models.unload(model, version, hosts),
             Op::Request(ref request) => {

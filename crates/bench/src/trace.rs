@@ -85,9 +85,25 @@ pub(crate) enum Op {
     Move { session: SessionIndex, to: Host },
     Fault(Fault),
     Request(Arc<Request>),
-    Publish { model: String, version: String, host: Host, shards: usize, shard_bytes: usize },
-    Load { model: String, version: String, hosts: Vec<Host> },
+    Publish(Arc<Publish>),
+    Load { model: String, version: String, hosts: Vec<Host>, parts: Option<usize> },
     Unload { model: String, version: String, hosts: Vec<Host> },
+}
+
+/// Saves a version of a model.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Publish {
+    pub(crate) model: String,
+    pub(crate) version: String,
+    pub(crate) host: Host,
+    pub(crate) shards: usize,
+    pub(crate) shard_bytes: usize,
+    /// In place of `host`. Each supplies an equal run of the shards.
+    pub(crate) writers: Option<Vec<Host>>,
+    /// The contents are those of this version, with the share `changed` of its 16-bit values changed.
+    pub(crate) base: Option<String>,
+    pub(crate) changed: Option<f64>,
 }
 
 /// Cuts a session, resolves it and appends to it.
@@ -205,7 +221,7 @@ impl Trace {
 struct Reader {
     trace: Trace,
     indexes: HashMap<usize, SessionIndex>,
-    published: Vec<(String, String)>,
+    published: Vec<Arc<Publish>>,
     /// Each session's length so far, or `None` while it does not exist.
     lengths: Vec<Option<u32>>,
     appearances: Appearances,
@@ -271,17 +287,47 @@ impl Reader {
             Op::Fault(Fault { target: Target::Metadata, .. }) => Ok(()),
             Op::Fault(Fault { target: Target::Host(host), .. }) => self.check_host(*host),
             Op::Request(request) => self.check_request(t, Arc::make_mut(request)),
-            Op::Publish { model, version, host, .. } => {
-                self.published.push((model.clone(), version.clone()));
-                self.check_host(*host)
-            }
-            Op::Load { model, version, hosts } | Op::Unload { model, version, hosts } => {
-                if !self.published.iter().any(|published| (&published.0, &published.1) == (model, version)) {
-                    return Err(format!("no earlier event publishes {model}@{version}"));
-                }
-                hosts.iter().try_for_each(|&host| self.check_host(host))
-            }
+            Op::Publish(publish) => self.check_publish(publish),
+            Op::Load { model, version, hosts, parts } => self.check_load(model, version, hosts, *parts),
+            Op::Unload { model, version, hosts } => self.check_load(model, version, hosts, None),
         }
+    }
+
+    fn check_publish(&mut self, publish: &Arc<Publish>) -> Result<(), String> {
+        match (&publish.base, publish.changed) {
+            (None, None) => {}
+            (Some(base), Some(0.0..=1.0)) => {
+                let base = self.published(&publish.model, base)?;
+                if (base.shards, base.shard_bytes) != (publish.shards, publish.shard_bytes) {
+                    return Err("a version must have the shape of its base".into());
+                }
+            }
+            _ => return Err("`base` goes with `changed`, which is from 0 to 1".into()),
+        }
+        if publish.writers.as_ref().is_some_and(Vec::is_empty) {
+            return Err("there must be a writer".into());
+        }
+        self.published.push(publish.clone());
+        publish.writers.iter().flatten().chain([&publish.host]).try_for_each(|&host| self.check_host(host))
+    }
+
+    fn check_load(
+        &self,
+        model: &str,
+        version: &str,
+        hosts: &[Host],
+        parts: Option<usize>,
+    ) -> Result<(), String> {
+        let shards = self.published(model, version)?.shards;
+        if parts.is_some_and(|parts| !(1..=shards).contains(&parts)) {
+            return Err("each part must have a shard".into());
+        }
+        hosts.iter().try_for_each(|&host| self.check_host(host))
+    }
+
+    fn published(&self, model: &str, version: &str) -> Result<&Arc<Publish>, String> {
+        let found = self.published.iter().find(|it| it.model == model && it.version == version);
+        found.ok_or_else(|| format!("no earlier event publishes {model}@{version}"))
     }
 
     fn check_turn(&mut self, turn: &mut Turn) -> Result<(), String> {
@@ -423,6 +469,7 @@ mod tests {
             r#"{"t":0.5,"op":"free","session":0}"#,
             r#"{"op":"free","session":0}"#,
             r#"{"t":2,"op":"dance"}"#,
+            r#"{"t":2,"op":"publish","model":"m","version":"1","host":0,"shards":1,"shard_bytes":9,"base":"0","changed":0.1}"#,
             r#"{"t":2,"op":"fault","kind":"retire","target":"metadata","for":1}"#,
             r#"{"t":2,"op":"turn","session":1,"host":0,"append":1,"from":{"session":9,"blocks":1}}"#,
         ] {

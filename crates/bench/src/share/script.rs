@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::BenchError;
 use crate::record::TIMEOUT;
 use crate::router::DETECTION;
-use crate::trace::{Fault, FaultKind, Host, Op, Place, Request, SessionIndex, Target, Trace, Turn};
+use crate::trace::{Fault, FaultKind, Host, Op, Place, Publish, Request, SessionIndex, Target, Trace, Turn};
 
 /// What one host does.
 #[derive(Default)]
@@ -193,7 +193,12 @@ impl<'a> Writer<'a> {
                 let session = self.trace.sessions[session.0];
                 self.emit(t, start, host, story.latest.clone(), |_| Action::Move { session, to: *to });
             }
-            Op::Publish { model: name, version, host, shards, shard_bytes } => {
+            Op::Publish(it) if it.writers.is_some() || it.base.is_some() => {
+                return Err("a joint publish or a delta");
+            }
+            Op::Load { parts: Some(_), .. } => return Err("a load in parts"),
+            Op::Publish(publish) => {
+                let Publish { model: name, version, host, shards, shard_bytes, .. } = &**publish;
                 let (first, (start, host)) = (self.serials(*shards as u32), self.route(t, *host, *host));
                 let (shards, shard_bytes) = (*shards, *shard_bytes);
                 let model =
@@ -201,7 +206,7 @@ impl<'a> Writer<'a> {
                 let mark = self.emit(t, start, host, Marks::new(), |_| Action::Publish(model.clone()));
                 self.models.insert((name, version), (model, mark));
             }
-            Op::Load { model, version, hosts } | Op::Unload { model, version, hosts } => {
+            Op::Load { model, version, hosts, .. } | Op::Unload { model, version, hosts } => {
                 let (model, saved) = self.models[&(model.as_str(), version.as_str())].clone();
                 let action = if matches!(op, Op::Load { .. }) { Action::Load } else { Action::Unload };
                 for &host in hosts {

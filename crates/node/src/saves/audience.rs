@@ -28,13 +28,14 @@ const MEMORY: Duration = SIGN_UP_PERIOD.saturating_mul(4);
 const MAX_SIGN_UPS: usize = 1 << 14;
 
 type Name = (ModelName, VersionName);
+/// With a node, signs that one up. Without, asks who has.
+type SignUp = (Name, Option<NodeId>);
 
 /// All ends of these calls.
 pub(crate) struct Audience {
     me: NodeId,
     directory: Rc<Directory>,
-    /// With a node, signs that one up. Without, asks who has.
-    sign_ups: Rc<Calls<(Name, Option<NodeId>), BTreeSet<NodeId>>>,
+    sign_ups: Rc<Calls<SignUp, BTreeSet<NodeId>>>,
     signed_up: RefCell<BTreeMap<(Name, NodeId), Instant>>,
     /// The answer says whether the node is loading every shard of the group.
     news: Rc<Calls<News, bool>>,

@@ -226,6 +226,21 @@ fn a_load_waits_for_its_publish_passes_over_a_paused_host_and_makes_room_by_unlo
     assert_eq!(report["wrong_blocks"], 0);
 }
 
+#[test]
+fn writers_publish_a_delta_of_which_each_host_takes_a_part() {
+    let publish = |version| json!({"op": "publish", "model": "m", "version": version, "host": 0, "writers": [0, 1], "shards": 4, "shard_bytes": 100_000});
+    let load = |t, version| json!({"t": t, "op": "load", "model": "m", "version": version, "hosts": [1, 2], "parts": 2});
+    let mut step = publish("2");
+    (step["t"], step["base"], step["changed"]) = (json!(0), json!("1"), json!(0.02));
+
+    let (report, _) = replay(3, &[publish("1"), load(json!(null), "1"), step, load(json!(0), "2")]);
+
+    let rollout = &report["rollouts"][0];
+    assert!(rollout["hosts"] == 2 && rollout["since_publish_seconds"].is_f64(), "{report}");
+    assert!((11_000..13_000).contains(&rollout["publish_sent_bytes"].as_u64().unwrap()), "{report}");
+    assert_eq!(report["wrong_blocks"], 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_flipped_bit_in_a_loaded_shard_is_found() {
     let publish = json!({"op": "publish", "model": "m", "version": "1", "host": 0, "shards": 1, "shard_bytes": 1 << 20});
