@@ -7,7 +7,7 @@
 **Cause.** A node knew a history only by revisions and records, which another history can repeat. And it noted them on disk every 5 s.
 
 **Fix.** Every write is signed: it also writes `history/<writer>`, a key that its process has chosen at random. Every request demands that the key of the latest write that its node has seen is no older than that write.
-Only that writer could make it so in another history, and its own requests fail there. A writer whose write was not answered takes a new key. No key is deleted, so an etcd that has lost nothing cannot fail the check.
+Only that writer could make it so in another history, and its own requests fail there. A writer whose write was not answered takes a new key. Keys are [deleted only with a record of that](hosts-that-leave.md#signatures), so an etcd that has lost nothing cannot fail the check.
 A node notes the signature in `watermark.note` before it uses a token, from a swap or from its watch, and before it acknowledges a drain or a change of the rules. The check of the last shard record is gone, since this covers it.
 
 **Test.** `a_store_is_refused_although_it_has_issued_a_forgotten_token_again` and `what_a_node_acknowledges_or_acts_on_is_noted_on_its_disk_first`, in `crates/catalog/tests/etcd`.

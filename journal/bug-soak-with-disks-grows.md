@@ -59,6 +59,8 @@ They are bounded, at 2^20 keys, and both ways to have fewer would let an etcd th
 - A node that has been away for any length of time may demand any of them. If old ones were deleted, it could not tell that from a loss.
 - A new life could take its predecessor's key only if it knew all of that one's writes. After a crash, a wipe or an old disk it does not, and those are the soak's restarts.
 
+The first of those arguments missed that etcd can say what it has deleted. [Old signatures are now pruned](hosts-that-leave.md#signatures).
+
 **Cost.** The first reads of a burst allocate their buffers anew. A small table is rehashed on the control thread each time it has worn, where it used to double once.
 On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.
 

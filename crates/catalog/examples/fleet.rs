@@ -46,6 +46,8 @@ async fn join_and_watch(catalog: Catalog, node: u32, nodes: u32) -> anyhow::Resu
         address,
         initial_hosts: nodes,
         max_owners: nodes,
+        transient: false,
+        saved_copies: 2,
         remembered: None,
         rack: None,
     };

@@ -2,8 +2,10 @@
 //!
 //! Each write is signed: it also writes a key that is its writer's own. A writer knows its earlier writes, and every
 //! request demands the latest signature that its sender knows, so no writer signs in a history that lacks one of its
-//! own. A store in which that key is as new as a node has seen it therefore has all that came before. No such key is
-//! ever deleted, so a store that has lost nothing always passes.
+//! own. A store in which that key is as new as a node has seen it therefore has all that came before.
+//!
+//! Each start of a node adds a key, so the oldest are pruned. The store records up to which revision, and that record goes
+//! back with it. So a store that has lost nothing always passes, and an old one cannot plead that it has pruned a later key.
 
 use std::fs::File;
 use std::io;
@@ -16,12 +18,14 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Digest};
 use tokio::sync::watch;
 
-use crate::etcd::kv::{KeyValue, Op, Txn};
+use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::keys::{decode_plain, encode_plain};
 use crate::{Catalog, CatalogError, Result};
 
 /// Bounds the keys. Two writers that share one can hide a loss, and cannot feign one.
 const WRITERS: u32 = 1 << 20;
+/// etcd allows 128 comparisons in a request.
+const PRUNED_PER_TXN: usize = 100;
 const NOTE_FILE: &str = "watermark.note";
 const NOTE_BYTES: usize = 64;
 /// A token or a change that no disk has noted by then is treated as if etcd had not answered.
@@ -146,6 +150,33 @@ impl Catalog {
         Signing(Some(&self.guard.history))
     }
 
+    /// The highest revision at which this process has seen the store.
+    pub fn revision(&self) -> i64 {
+        self.guard.floor().unwrap_or(0)
+    }
+
+    /// Deletes the signatures from before `revision`, except for the `kept` latest of all. Returns how many.
+    pub async fn prune_signatures(&self, revision: i64, kept: usize) -> Result<usize> {
+        let own = self.keys.signature(self.guard.history.writer.load(Ordering::Relaxed));
+        let (pruned, latest) = (self.keys.pruned(), self.keys.latest_writer());
+        let mut records = self.transact(vec![Op::get_prefix(self.keys.history())]).await?.records;
+        records.retain(|it| ![&pruned, &latest, &own].contains(&&it.key));
+        records.sort_unstable_by_key(|it| it.mod_revision);
+        records.truncate(records.len().saturating_sub(kept));
+        records.retain(|it| it.mod_revision < revision);
+        for batch in records.chunks(PRUNED_PER_TXN) {
+            let before = self.get(pruned.clone()).await?;
+            let up_to = batch.iter().map(|it| it.mod_revision).fold(pruned_up_to(before.as_ref())?, i64::max);
+            let unchanged = batch.iter().map(|it| Compare::modified_at(it.key.clone(), it.mod_revision));
+            let unrivalled = Compare::modified_at(pruned.clone(), before.map_or(0, |it| it.mod_revision));
+            let deletions = batch.iter().map(|it| Op::delete(it.key.clone()));
+            let note = Op::put(pruned.clone(), encode_plain(&up_to));
+            self.transact(vec![Txn::when(unchanged.chain([unrivalled]), deletions.chain([note]), []).into()])
+                .await?;
+        }
+        Ok(records.len())
+    }
+
     /// Has every later request demand `signature`.
     pub(crate) fn witness(&self, signature: Signature) {
         // First, so that a stale read is known by its revision and not taken for another history.
@@ -240,6 +271,11 @@ impl Catalog {
         }
         saved.ok().map(|()| wanted.max(latest.revision))
     }
+}
+
+/// The revision up to which signatures may have been deleted, by the store's `record` of that.
+pub(crate) fn pruned_up_to(record: Option<&KeyValue>) -> Result<i64> {
+    record.map_or(Ok(0), decode_plain)
 }
 
 fn raise(revision: &watch::Sender<i64>, to: i64) {

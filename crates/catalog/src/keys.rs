@@ -11,6 +11,7 @@
 //! | `map/w/all` | the writer that last wrote under `map` | yes |
 //! | `history/latest` | the writer that last wrote anything | no |
 //! | `history/<writer>` | a writer's signature, which is this record's revision | no |
+//! | `history/pruned` | the revision up to which signatures may have been deleted | no |
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
 //! | `absent/<node key>` | a member from before a restore, until it joins or is forgotten | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
@@ -107,6 +108,10 @@ impl Keys {
         self.key(format_args!("map/s/{shard}"))
     }
 
+    pub(crate) fn drive_groups(&self) -> Bytes {
+        self.key(format_args!("map/g/"))
+    }
+
     pub(crate) fn drive_group(&self, stripe: Stripe) -> Bytes {
         self.key(format_args!("map/g/{:08x}", stripe.0))
     }
@@ -121,6 +126,14 @@ impl Keys {
 
     pub(crate) fn latest_writer(&self) -> Bytes {
         self.key(format_args!("history/latest"))
+    }
+
+    pub(crate) fn history(&self) -> Bytes {
+        self.key(format_args!("history/"))
+    }
+
+    pub(crate) fn pruned(&self) -> Bytes {
+        self.key(format_args!("history/pruned"))
     }
 
     pub(crate) fn signature(&self, writer: u32) -> Bytes {

@@ -10,6 +10,7 @@ mod backup;
 mod drive_groups;
 mod error;
 mod etcd;
+mod expiry;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod history;
@@ -108,24 +109,20 @@ impl Catalog {
         let founding = self.guard.founding();
         let is_sound =
             |record| [Compare::value(cluster.clone(), record), Compare::modified_at(refusal.clone(), 0)];
-        let is_kept = self.guard.history.latest().map(|it| self.is_kept(it));
-        let compare = founding.clone().map(is_sound).into_iter().flatten().chain(is_kept);
         let signing = self.sign(&mut ops);
         ops.push(Op::get(latest.clone()));
-        let response =
-            self.submit(Txn::when(compare, ops, [Op::get(cluster), Op::get(refusal.clone())])).await?;
-        if !response.succeeded {
-            return Err(match response.into_records().pop() {
-                Some(reason) if reason.key == refusal => {
-                    self.guard.owes_refusal.store(false, Ordering::Relaxed);
-                    self.guard.refuse(format!("a node has found that \"{}\"", reason.value.escape_ascii()))
-                }
-                Some(record) if Some(&record.value) == founding.as_ref() => {
-                    self.condemn("it has lost a write that this node has seen".into()).await
-                }
-                _ => self.guard.refuse("it no longer holds this cluster".into()),
-            });
-        }
+        let response = loop {
+            let demanded = self.guard.history.latest();
+            let compare = founding.clone().map(is_sound).into_iter().flatten();
+            let compare = compare.chain(demanded.map(|it| self.is_kept(it)));
+            let causes = [cluster.clone(), refusal.clone(), self.keys.pruned(), latest.clone()];
+            let response = self.submit(Txn::when(compare, ops.clone(), causes.clone().map(Op::get))).await?;
+            if response.succeeded {
+                break response;
+            }
+            let records = response.into_records();
+            self.excuse(demanded, causes.map(|key| records.iter().find(|it| it.key == key))).await?;
+        };
         let mut reply = Reply { revision: response.revision(), records: response.into_records() };
         let latest = reply.records.pop_if(|record| record.key == latest);
         // Only a store that has passed every check may be held against another.
@@ -135,6 +132,31 @@ impl Catalog {
             signing.answered();
         }
         Ok(reply)
+    }
+
+    /// Refuses a store that has failed a request's checks, unless it has merely pruned the signature that was `demanded`.
+    async fn excuse(
+        &self,
+        demanded: Option<Signature>,
+        [cluster, refusal, pruned, latest]: [Option<&KeyValue>; 4],
+    ) -> Result<()> {
+        if let Some(reason) = refusal {
+            self.guard.owes_refusal.store(false, Ordering::Relaxed);
+            return Err(self
+                .guard
+                .refuse(format!("a node has found that \"{}\"", reason.value.escape_ascii())));
+        }
+        if cluster.map(|it| &it.value) != self.guard.founding().as_ref() {
+            return Err(self.guard.refuse("it no longer holds this cluster".into()));
+        }
+        let up_to = history::pruned_up_to(pruned)?;
+        match demanded.zip(latest.map(Signature::of).transpose()?) {
+            Some((demanded, latest)) if (demanded.revision..latest.revision).contains(&up_to) => {
+                self.witness(latest);
+                Ok(())
+            }
+            _ => Err(self.condemn("it has lost a write that this node has seen".into()).await),
+        }
     }
 
     fn is_kept(&self, signature: Signature) -> Compare {

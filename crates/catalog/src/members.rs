@@ -29,6 +29,10 @@ pub struct Applicant {
     pub rack: Option<Name>,
     /// Where peers connect.
     pub address: String,
+    /// Its host may be taken away without notice.
+    pub transient: bool,
+    /// On how many hosts it wants weights saved.
+    pub saved_copies: u8,
     /// Recorded if this node is the first of its cluster, and otherwise ignored.
     pub initial_hosts: u32,
     /// So is this.
@@ -113,9 +117,12 @@ impl Catalog {
                 rack: applicant.rack.clone(),
                 protocols: Some(Protocols::OURS),
                 silent: false,
+                transient: applicant.transient,
+                saved_copies: applicant.saved_copies,
             })
         });
         let member = member.await?.expect("joining writes a record");
+        self.guard.member.get_or_init(|| member.id.key);
         let Founding { id: cluster, initial_hosts, max_owners, .. } = founding;
         let max_owners = max_owners.unwrap_or(DEFAULT_MAX_OWNERS);
         Ok(Joined { member, cluster, initial_hosts, first_owners: founding.first_owners(), max_owners })
@@ -168,6 +175,16 @@ impl Catalog {
             })
         };
         self.change_member(&member.name, change).await.map(drop)
+    }
+
+    /// Holds unless this process has joined, and has since expired or been forgotten.
+    pub(crate) fn is_still_member(&self) -> Option<Compare> {
+        self.guard.member.get().map(|me| Compare::modified_since(self.keys.member(*me), 1))
+    }
+
+    /// Deletes all that the store has for a member.
+    pub(crate) fn removal(&self, node: NodeKey) -> [Op; 2] {
+        [self.keys.member(node), self.keys.intent(node)].map(Op::delete)
     }
 
     async fn find_or_found(&self, applicant: &Applicant) -> Result<Founding> {
@@ -227,7 +244,7 @@ impl Catalog {
                 Some(member) => {
                     vec![Op::put(key.clone(), encode(member)), Op::delete(self.keys.absent(member.id.key))]
                 }
-                None => vec![Op::delete(key.clone()), Op::delete(self.keys.intent(NodeKey::of(name)))],
+                None => self.removal(NodeKey::of(name)).into(),
             };
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
             let ops = vec![Txn::when([unchanged], writes, []).into(), Op::get(key.clone())];

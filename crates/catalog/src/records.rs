@@ -43,7 +43,19 @@ impl Record for Member {
     type Tail = stored::MemberTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { id, name, host, address, draining, stopping, rack, protocols, silent } = self;
+        let Self {
+            id,
+            name,
+            host,
+            address,
+            draining,
+            stopping,
+            rack,
+            protocols,
+            silent,
+            transient,
+            saved_copies,
+        } = self;
         let member = stored::Member {
             id: store_node(id),
             name: name.to_string(),
@@ -54,7 +66,8 @@ impl Record for Member {
         };
         let head =
             (member, rack.as_ref().map(Name::to_string), protocols.map(|it| (it.oldest.0, it.newest.0)));
-        (head, stored::MemberTail { is_silent: *silent })
+        let further_copies = saved_copies.saturating_sub(Self::MIN_SAVED_COPIES).into();
+        (head, stored::MemberTail { is_silent: *silent, is_transient: *transient, further_copies })
     }
 
     fn load((member, rack, protocols): Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
@@ -69,6 +82,10 @@ impl Record for Member {
             protocols: protocols
                 .map(|(oldest, newest)| Protocols { oldest: Protocol(oldest), newest: Protocol(newest) }),
             silent: tail.is_silent,
+            transient: tail.is_transient,
+            saved_copies: u8::try_from(tail.further_copies)
+                .map_err(Unreadable::malformed)?
+                .saturating_add(Self::MIN_SAVED_COPIES),
         })
     }
 

@@ -58,7 +58,8 @@ impl Catalog {
             None => Compare::modified_at(key, 0),
         };
         let puts = swap.new.iter().map(|config| Op::put(self.keys.shard(config.shard), encode(config)));
-        Ok(Txn::when([unchanged], puts, []).into())
+        // Others take a member that has expired for dead, although it may run. So it must never own a shard.
+        Ok(Txn::when([unchanged].into_iter().chain(self.is_still_member()), puts, []).into())
     }
 
     async fn apply_and_read(

@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tensorkeel_core::weights::{Model, ModelName};
-use tensorkeel_core::{ClusterId, Digest};
+use tensorkeel_core::{ClusterId, Digest, NodeKey};
 use tokio::sync::watch;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::history::{History, Signature};
+use crate::history::{History, Signature, pruned_up_to};
 use crate::keys::{encode, encode_plain};
 use crate::model_record::decode_model;
 use crate::records::Record;
@@ -193,6 +193,7 @@ impl Catalog {
         };
         if let Some(Signature { revision, writer }) = mark.signature
             && self.get(self.keys.signature(writer)).await?.is_none_or(|it| it.mod_revision < revision)
+            && pruned_up_to(self.get(self.keys.pruned()).await?.as_ref())? < revision
         {
             return Ok(true);
         }
@@ -303,6 +304,8 @@ impl Catalog {
 #[derive(Default)]
 pub(crate) struct Guard {
     cluster: OnceLock<(ClusterId, Bytes)>,
+    /// The node as which this process has joined.
+    pub(crate) member: OnceLock<NodeKey>,
     revision: watch::Sender<i64>,
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,

@@ -108,6 +108,8 @@ pub struct SavedVersion {
     pub holders: Vec<String>,
     /// On how many hosts its worst-kept part is, counting the holders that have vouched for it and that answer.
     pub copies: u32,
+    /// On how many hosts it should be.
+    pub wanted_copies: u32,
     /// It has a shard that no member has any more.
     pub lost: bool,
 }

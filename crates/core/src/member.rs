@@ -22,18 +22,24 @@ pub struct Member {
     pub draining: bool,
     /// Its process is about to end, and drains only for that, if at all. It keeps its disk, and its next life does not drain.
     pub stopping: bool,
-    /// The hosts that may fail together with its own. Only the metadata store's record has it, and no message or backup.
-    #[serde(skip)]
+    /// The hosts that may fail together with its own.
     pub rack: Option<Name>,
-    /// What its release speaks, unless that cannot negotiate. It too is only in the metadata store's record.
+    /// What its release speaks, unless that cannot negotiate. Only the metadata store's record has it.
     #[serde(skip)]
     pub protocols: Option<Protocols>,
     /// The owner that watches it does not hear it. That is a hint and no proof, and it too is only in that record.
     #[serde(skip)]
     pub silent: bool,
+    /// Its host may be taken away without notice, so it keeps no shard, fragment or saved weights.
+    pub transient: bool,
+    /// On how many hosts it wants weights saved. The largest figure of any member counts.
+    pub saved_copies: u8,
 }
 
 impl Member {
+    /// Weights are never saved on fewer hosts.
+    pub const MIN_SAVED_COPIES: u8 = 2;
+
     /// A node that is a host of its own, in no known rack, and is not leaving.
     pub fn new(name: Name, incarnation: Incarnation, address: String) -> Self {
         Self {
@@ -46,7 +52,24 @@ impl Member {
             rack: None,
             protocols: None,
             silent: false,
+            transient: false,
+            saved_copies: Self::MIN_SAVED_COPIES,
         }
+    }
+
+    /// On how many hosts `members` save weights. Were each to go by its own setting, one would delete what another copies.
+    pub fn saved_copies_of<'a>(members: impl Iterator<Item = &'a Self>) -> u8 {
+        members.map(|it| it.saved_copies).fold(Self::MIN_SAVED_COPIES, u8::max)
+    }
+
+    /// Whether it may be made the owner or a backup of a shard.
+    pub fn may_keep_shards(&self) -> bool {
+        !self.draining && !self.transient
+    }
+
+    /// Whether its disks may keep fragments and saved weights. One that only stops will be back with them.
+    pub fn may_keep_files(&self) -> bool {
+        (!self.draining || self.stopping) && !self.transient
     }
 
     /// Whether both are known to stand in one rack.

@@ -10,7 +10,6 @@ use tensorkeel_core::{Error, NodeId, Result};
 use tensorkeel_transport::Links;
 
 use crate::certificates::Certificates;
-use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::engines::Engines;
 use crate::prefixes::Prefixes;
@@ -25,7 +24,6 @@ pub(crate) struct Admin {
     pub(crate) url: Option<String>,
     pub(crate) certificates: Certificates,
     pub(crate) damaged_chunks: Rc<Cell<u64>>,
-    pub(crate) clock: Clock,
     pub(crate) catalog: Catalog,
     pub(crate) links: Rc<Links>,
     pub(crate) cards: Option<Arc<Cards>>,
@@ -61,9 +59,7 @@ impl Admin {
         let name_of =
             |id: NodeId| Some(directory.topology().member(id.key).filter(|it| it.id == id)?.name.clone());
         NodeStatus {
-            ready: refusal.is_none()
-                && directory.is_settled(self.clock.now())
-                && !self.directory.has_lost_touch(),
+            ready: refusal.is_none() && self.directory.is_ready(),
             refusal,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,

@@ -154,7 +154,7 @@ async fn serve(
         saves: &saves,
         weights: &weights,
     };
-    let steering = Steering::start(steered, clock, config.forget_lost_after);
+    let steering = Steering::start(steered, clock, &config);
     let damaged_chunks = Rc::new(Cell::new(0));
     let [of_cache, of_weights] = [damaged_chunks.clone(), damaged_chunks.clone()];
     spawn_local(scrubber::scrub(arena, move |_| of_cache.update(|chunks| chunks + 1)));
@@ -168,7 +168,6 @@ async fn serve(
         allow_faults: config.allow_faults,
         damaged_chunks,
         cards,
-        clock,
         catalog: catalog.clone(),
         links: links.clone(),
         store: store.clone(),
@@ -221,7 +220,10 @@ async fn serve(
         store.disks().close_after(leave).await;
     };
     tokio::select! {
-        error = membership::follow(updates, &links, &directory, store.disks(), &saves, &weights, &steering.rules) => Err(error),
+        error = membership::follow(updates, &links, &directory, store.disks(), &saves, &weights, &steering.rules) => match error {
+            NodeError::Removed if shutdown.has_begun() => Err(NodeError::RemovedWhileStopping),
+            error => Err(error),
+        },
         outcome = stop_when_told(terminate, &shutdown, &saves, stop) => outcome,
     }
 }

@@ -53,9 +53,15 @@ pub enum NodeError {
     /// Another process has the same data directory.
     #[error("another node is running with the data directory {}", .0.display())]
     AlreadyRunning(PathBuf),
-    /// The cluster has been told that this process is dead.
-    #[error("this node was forgotten, or another process has joined under its name")]
-    Expelled,
+    /// The cluster takes this process for dead. A new one can join in its place.
+    #[error("this node has expired or was forgotten")]
+    Removed,
+    /// The same, while it was stopping anyway.
+    #[error("this node has expired or was forgotten before it had handed over what it holds")]
+    RemovedWhileStopping,
+    /// Two hosts have been given one name.
+    #[error("another process has joined under this node's name")]
+    Superseded,
     /// It has stopped as told, and could not make sure that another host has these versions.
     #[error(
         "this disk may have the last copy of {}, which could not be handed over: keep it, and start this node again",

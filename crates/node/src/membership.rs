@@ -50,8 +50,18 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
     let remembered =
         Watermark::load(&config.data_dir).map_err(NodeError::doing("read the data directory"))?;
     let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
-    let Config { initial_hosts, max_owners, .. } = *config;
-    let applicant = Applicant { name, host, rack, address, initial_hosts, max_owners, remembered };
+    let Config { initial_hosts, max_owners, transient, saved_copies, .. } = *config;
+    let applicant = Applicant {
+        name,
+        host,
+        rack,
+        address,
+        transient,
+        saved_copies,
+        initial_hosts,
+        max_owners,
+        remembered,
+    };
     loop {
         match catalog.join(&applicant).await {
             Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for the metadata store"),
@@ -89,6 +99,7 @@ pub(crate) async fn follow(
 ) -> NodeError {
     while let Some(mut update) = updates.next().await {
         rules.update(update.rules.take());
+        update.forgotten.iter().for_each(|node| links.remove_member(*node));
         update.members.iter().for_each(|member| links.set_member(member));
         if !update.members.is_empty() || !update.forgotten.is_empty() {
             saves.members_changed();
@@ -104,5 +115,8 @@ pub(crate) async fn follow(
             sleep(MAX_WARD_PAUSE.min(WARD_PAUSE_PER_MEMBER * members)).await;
         }
     }
-    NodeError::Expelled
+    match directory.machine().topology().member(links.id().key) {
+        Some(_) => NodeError::Superseded,
+        None => NodeError::Removed,
+    }
 }

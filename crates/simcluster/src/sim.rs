@@ -46,6 +46,8 @@ struct Machine {
     lives: Vec<Process>,
     /// It has been killed, or told to stop.
     may_end: bool,
+    /// Flags that only its node has.
+    args: Vec<String>,
     client: Option<Client>,
 }
 
@@ -185,6 +187,7 @@ impl Sim {
             drives,
             lives: Vec::new(),
             may_end: false,
+            args: Vec::new(),
             client: None,
         });
         self.spawn(index);
@@ -208,7 +211,12 @@ impl Sim {
         if *racks > 0 {
             args += &format!(" --rack=rack-{}", index % racks);
         }
-        let args = args.split(' ').map(String::from).chain(node_args.clone()).collect();
+        let args = args
+            .split(' ')
+            .map(String::from)
+            .chain(node_args.clone())
+            .chain(self.machines.lock()[index].args.clone())
+            .collect();
         let log_filter = LOG_FILTER.get().expect("a story sets it").clone();
         let node = host.spawn(&name, move || {
             if let Err(error) = run_node(args, &log_filter) {
@@ -259,6 +267,19 @@ impl Sim {
     pub fn restart(&self, host: usize) {
         self.strike(host, "starts again", true).kill();
         self.spawn(host);
+    }
+
+    /// Gives a host's node one more flag, from its next start on.
+    pub fn add_arg(&self, host: usize, flag: &str) {
+        self.machines.lock()[host].args.push(flag.into());
+    }
+
+    /// Waits until a node finds that it is no member any more, and starts it again as `tensorkeel node` does.
+    pub async fn rejoin(&self, host: usize) -> Result<()> {
+        let node = self.strike(host, "is to find that it has expired", true);
+        self.eventually(async || node.exit().with_context(|| format!("host-{host} goes on"))).await?;
+        self.restart(host);
+        Ok(())
     }
 
     /// Gives a stopped host empty drives for the cache.

@@ -156,6 +156,12 @@ pub struct MemberTail {
     /// The owner that watches it does not hear it.
     #[prost(bool, tag = "1")]
     pub is_silent: bool,
+    /// Its host may be taken away without notice.
+    #[prost(bool, tag = "4")]
+    pub is_transient: bool,
+    /// How many copies of saved weights it wants beyond two.
+    #[prost(uint32, tag = "5")]
+    pub further_copies: u32,
 }
 
 /// The nodes that keep a stripe. Its record has no head.

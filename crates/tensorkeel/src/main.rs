@@ -72,8 +72,10 @@ enum Command {
     Move(commands::move_session::Args),
     /// Lists namespaces, sets their quotas and drops them
     Namespaces(commands::namespaces::Args),
-    /// Empties a host, so that stopping it costs no miss
+    /// Empties hosts or a rack, so that stopping them costs no miss
     Drain(commands::drain::Args),
+    /// Restarts all nodes, or those that are named, a rack at a time
+    Restart(commands::restart::Args),
     /// Shows what the policies decide and why, and turns them on and off
     Policy(commands::policy::Args),
     /// Tells Envoy which engine gets each request, so that turns follow their sessions
@@ -114,6 +116,7 @@ fn main() -> ExitCode {
         Command::Move(args) => block_on(commands::move_session::run(args, output)),
         Command::Namespaces(args) => block_on(commands::namespaces::run(args, output)),
         Command::Drain(args) => block_on(commands::drain::run(args, output)),
+        Command::Restart(args) => block_on(commands::restart::run(args, output)),
         Command::Policy(args) => block_on(commands::policy::run(args, output)),
         Command::Picker(args) => commands::picker::run(args),
         Command::Forget(args) => block_on(commands::forget::run(args, output)),

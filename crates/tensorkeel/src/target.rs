@@ -14,7 +14,8 @@ use tensorkeel_trust::Credentials;
 
 use crate::up_settings;
 
-const CONCURRENT_PROBES: usize = 128;
+/// How many nodes a command asks at once.
+pub(crate) const CONCURRENT_PROBES: usize = 128;
 
 /// A node on this machine.
 #[derive(Debug, clap::Args)]
@@ -37,6 +38,40 @@ impl NodeTarget {
         };
         let client = Client::connect_lightly(socket, timeout).await;
         Ok(client.map_err(|error| anyhow::anyhow!("{error}: {hint}"))?.with_timeout(timeout))
+    }
+}
+
+/// Some of the cluster's members.
+#[derive(Debug, clap::Args)]
+pub(crate) struct HostsTarget {
+    /// Nodes, or host labels for all the nodes that have them
+    #[arg(value_name = "HOST")]
+    hosts: Vec<String>,
+    /// All the nodes in this rack. May be repeated
+    #[arg(long = "rack", value_name = "RACK")]
+    racks: Vec<String>,
+}
+
+impl HostsTarget {
+    /// The members that are named, or all if none is. It fails if any name matches nobody.
+    pub(crate) async fn members(&self, client: &Client) -> anyhow::Result<Vec<Member>> {
+        let mut members = client.map().await?.members;
+        let is_called = |it: &Member, name: &str| it.name.as_str() == name || it.host.as_str() == name;
+        let is_in = |it: &Member, rack: &str| it.rack.as_ref().is_some_and(|it| it.as_str() == rack);
+        if let Some(name) = self.hosts.iter().find(|name| !members.iter().any(|it| is_called(it, name))) {
+            bail!("no node or host is called {name}; see `tensorkeel status`");
+        }
+        if let Some(rack) = self.racks.iter().find(|rack| !members.iter().any(|it| is_in(it, rack))) {
+            bail!("no node is in the rack {rack}; see `tensorkeel status --json`");
+        }
+        if !self.hosts.is_empty() || !self.racks.is_empty() {
+            members.retain(|it| {
+                self.hosts.iter().any(|name| is_called(it, name))
+                    || self.racks.iter().any(|rack| is_in(it, rack))
+            });
+        }
+        members.sort_by_key(|it| (it.name.as_str().len(), it.name.clone()));
+        Ok(members)
     }
 }
 

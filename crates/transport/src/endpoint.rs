@@ -32,15 +32,15 @@ pub(crate) struct Endpoint {
     relays: RwLock<HashMap<NodeId, NodeId>>,
 }
 
-/// A node's latest life, its address, and the version to speak there.
-type Contact = (Incarnation, Arc<str>, Protocol);
+/// A node's latest life, its address unless it has left the cluster, and the version to speak there.
+type Contact = (Incarnation, Option<Arc<str>>, Protocol);
 
 /// Where a process can be found.
 pub(crate) enum Whereabouts {
     At(Arc<str>),
     /// An older life's address will not do: a refusal there would pass for this one's death.
     Unknown,
-    /// A later life of its node has started.
+    /// A later life of its node has started, or it has left the cluster.
     Superseded,
 }
 
@@ -73,11 +73,19 @@ impl Endpoint {
     /// Records an address and the version to speak there, unless a later life is known. Returns the life that this one supersedes.
     pub(crate) fn learn(&self, id: NodeId, address: &str, protocol: Protocol) -> Option<NodeId> {
         let mut addresses = self.addresses.write();
-        if addresses.get(&id.key).is_some_and(|(known, ..)| *known > id.incarnation) {
+        let has_ended = |(known, address, _): &Contact| (*known, address.is_none()) > (id.incarnation, false);
+        if addresses.get(&id.key).is_some_and(has_ended) {
             return None;
         }
-        let (incarnation, ..) = addresses.insert(id.key, (id.incarnation, address.into(), protocol))?;
+        let (incarnation, ..) = addresses.insert(id.key, (id.incarnation, Some(address.into()), protocol))?;
         (incarnation < id.incarnation).then_some(NodeId { key: id.key, incarnation })
+    }
+
+    /// Forgets where the latest life of a node is, for good. Returns that life.
+    pub(crate) fn remove(&self, key: NodeKey) -> Option<NodeId> {
+        let mut addresses = self.addresses.write();
+        let (incarnation, address, _) = addresses.get_mut(&key)?;
+        address.take().map(|_| NodeId { key, incarnation: *incarnation })
     }
 
     pub(crate) fn locate(&self, id: NodeId) -> Whereabouts {
@@ -85,7 +93,7 @@ impl Endpoint {
         let Some((known, address, _)) = addresses.get(&id.key) else { return Whereabouts::Unknown };
         match known.cmp(&id.incarnation) {
             Ordering::Less => Whereabouts::Unknown,
-            Ordering::Equal => Whereabouts::At(address.clone()),
+            Ordering::Equal => address.clone().map_or(Whereabouts::Superseded, Whereabouts::At),
             Ordering::Greater => Whereabouts::Superseded,
         }
     }
@@ -103,7 +111,8 @@ impl Endpoint {
     /// The latest life of every other node that has an address.
     pub(crate) fn others(&self) -> Vec<NodeId> {
         let addresses = self.addresses.read();
-        let known = addresses.iter().map(|(&key, &(incarnation, ..))| NodeId { key, incarnation });
+        let present = addresses.iter().filter(|(_, (_, address, _))| address.is_some());
+        let known = present.map(|(&key, &(incarnation, ..))| NodeId { key, incarnation });
         known.filter(|&id| id != self.id).collect()
     }
 

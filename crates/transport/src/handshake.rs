@@ -93,7 +93,10 @@ impl Hello {
         } else if hello.to != endpoint.id {
             Err(refusal(true, format!("the callee is {:?}, not {:?}", endpoint.id, hello.to)))
         } else if matches!(endpoint.locate(hello.from), Whereabouts::Superseded) {
-            Err(refusal(false, format!("{LATER_LIFE} {:?} has started", hello.from)))
+            Err(refusal(
+                false,
+                format!("{LATER_LIFE} {:?} has started, or it has expired or was forgotten", hello.from),
+            ))
         } else {
             Ok((hello, protocol))
         }

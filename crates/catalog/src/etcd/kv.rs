@@ -43,7 +43,7 @@ impl Rpc for Txn {
     type Response = TxnResponse;
 }
 
-/// A test of one key.
+/// A test of one key, or of all in a range.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Compare {
     /// Zero is "equal", one is "greater", and two is "less".
@@ -55,6 +55,9 @@ pub(crate) struct Compare {
     key: Bytes,
     #[prost(oneof = "Operand", tags = "6, 7")]
     operand: Option<Operand>,
+    /// Empty for a single key.
+    #[prost(bytes = "bytes", tag = "64")]
+    end: Bytes,
 }
 
 #[derive(Clone, PartialEq, Oneof)]
@@ -68,7 +71,7 @@ enum Operand {
 impl Compare {
     /// The key was last written at `revision`. Zero means that it does not exist.
     pub(crate) fn modified_at(key: Bytes, revision: i64) -> Self {
-        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)) }
+        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)), end: Bytes::new() }
     }
 
     /// The key was last written at `revision` or later.
@@ -81,9 +84,14 @@ impl Compare {
         Self { relation: 2, ..Self::modified_at(key, revision) }
     }
 
+    /// No key under `prefix` was last written after `revision`.
+    pub(crate) fn none_after(prefix: Bytes, revision: i64) -> Self {
+        Self { end: prefix_end(&prefix), ..Self::modified_before(prefix, revision + 1) }
+    }
+
     /// The key exists and holds `value`.
     pub(crate) fn value(key: Bytes, value: Bytes) -> Self {
-        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)) }
+        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)), end: Bytes::new() }
     }
 }
 

@@ -5,6 +5,7 @@ mod doubts;
 mod outages;
 mod records;
 mod regressions;
+mod turnover;
 
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -36,6 +37,8 @@ fn applicant(name: &str) -> Applicant {
         address: "127.0.0.1:1".into(),
         initial_hosts: 3,
         max_owners: 3,
+        transient: false,
+        saved_copies: 2,
         remembered: None,
         rack: None,
     }

@@ -133,6 +133,10 @@ pub struct Remains {
     pub is_opening_drives: bool,
     /// The last reason why something could not be handed over.
     pub obstacle: Option<String>,
+    /// Which of the node's lives says so.
+    pub incarnation: u64,
+    /// It has its place in the directory, its drives are open, and its saved weights have all their copies. Others may stop.
+    pub is_whole: bool,
 }
 
 impl Remains {

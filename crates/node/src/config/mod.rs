@@ -24,6 +24,8 @@ pub struct Config {
     pub host: Name,
     /// The hosts that may fail together.
     pub rack: Option<Name>,
+    /// The host may be taken away without notice.
+    pub transient: bool,
     /// Where to listen for peers.
     pub listen: SocketAddr,
     /// Where peers connect, if not there. See [`Config::address`].
@@ -60,6 +62,10 @@ pub struct Config {
     pub max_owners: u32,
     /// How long a silent owner keeps its shards.
     pub lease: Duration,
+    /// How long a member that keeps nothing may be silent.
+    pub expire_after: Duration,
+    /// On how many hosts weights should be saved.
+    pub saved_copies: u8,
     /// The limit on traffic with peers, each way.
     pub link_bytes_per_s: Option<u64>,
     /// How many processors fetches may keep busy, and how many one feed of weights may.

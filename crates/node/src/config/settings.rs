@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer};
-use tensorkeel_core::Name;
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
+use tensorkeel_core::{Member, Name};
 use tensorkeel_transport::Packing;
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
@@ -46,6 +46,14 @@ pub struct Settings {
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_RACK")]
     pub rack: Option<String>,
+    // Lets a host vanish without a takeover or a repair. Off because some hosts must keep the directory, and only
+    // the operator knows which may go. Set it on spot and lent hosts: journal/hosts-that-leave.md.
+    /// Marks a spot or lent host. It serves engines, but keeps no shard, fragment or saved weights, and hands over any that it has
+    #[arg(help_heading = "The node")]
+    #[arg(long, env = "TENSORKEEL_TRANSIENT", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, default_missing_value = "true")]
+    #[serde(deserialize_with = "text")]
+    pub transient: Option<String>,
     /// The size of the arena, such as 300GB. All of it is taken at the start [default: 1GiB]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
@@ -85,6 +93,10 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_LEASE", value_name = "DURATION")]
     #[serde(deserialize_with = "text")]
     pub lease: Option<String>,
+    /// How long a member that keeps nothing may be silent before it is removed. If it returns, it joins as a new one [default: 1h]
+    #[arg(help_heading = "The cluster")]
+    #[arg(long, env = "TENSORKEEL_EXPIRE_AFTER", value_name = "DURATION")]
+    pub expire_after: Option<String>,
 
     /// Where to listen for peers [default: 0.0.0.0:7420]
     #[arg(help_heading = "The network")]
@@ -268,6 +280,11 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]
     pub http_token_file: Option<PathBuf>,
 
+    /// On how many hosts weights are saved, from 2 to 8. The largest figure of any member counts [default: 2]
+    #[arg(help_heading = "Saved weights")]
+    #[arg(long, env = "TENSORKEEL_SAVED_COPIES", value_name = "COUNT")]
+    #[serde(deserialize_with = "text")]
+    pub saved_copies: Option<String>,
     /// How long a holder of weights may be silent before its copies are made anew, and a host be out before its fragments are [default: 30s]
     #[arg(help_heading = "Saved weights")]
     #[arg(long, env = "TENSORKEEL_REPAIR_AFTER", value_name = "DURATION")]
@@ -351,6 +368,15 @@ impl Settings {
             }),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
             rack: setting!(rack, "1 to 512 bytes of text", |text| Name::new(text).ok()),
+            transient: setting!(transient, "true or false", parsed).unwrap_or(false),
+            expire_after: setting!(expire_after, "1s to a year, such as 1h", |text| {
+                period(text).filter(|it| it.as_secs() > 0)
+            })
+            .unwrap_or(Duration::from_hours(1)),
+            saved_copies: setting!(saved_copies, "a whole number from 2 to 8", |text| {
+                text.parse().ok().filter(|copies| (Member::MIN_SAVED_COPIES..=8).contains(copies))
+            })
+            .unwrap_or(Member::MIN_SAVED_COPIES),
             listen: setting!(listen, "an IP address and port, such as 0.0.0.0:7420", parsed)
                 .unwrap_or(SocketAddr::from(([0; 4], 7420))),
             advertise: setting!(advertise, "a host and port, such as gpu-17:7420", |text| {

@@ -120,6 +120,11 @@ impl Directory {
         self.machine.borrow()
     }
 
+    /// Whether nothing that this node takes part in should change, and it is in touch with the owners.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.machine().is_settled(self.clock.now()) && !self.has_lost_touch()
+    }
+
     /// What has lately happened here to shards and sessions.
     pub(crate) fn history(&self) -> &History {
         &self.history

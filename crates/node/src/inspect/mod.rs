@@ -109,7 +109,7 @@ impl Inspector {
     pub(crate) fn figures(&self) -> Figures {
         let (me, directory) = (self.admin.links.id(), self.admin.directory.machine());
         let topology = directory.topology();
-        let mut hosts: Vec<_> = topology.members().map(|member| &member.host).collect();
+        let mut hosts: Vec<_> = topology.members().filter(|it| !it.transient).map(|it| &it.host).collect();
         hosts.sort_unstable();
         hosts.dedup();
         let is_exposed =

@@ -149,6 +149,7 @@ fn saved_version(
         shards: located.upload.shards,
         holders: holders.map(|member| member.name.to_string()).collect(),
         copies: located.placement_groups.iter().map(copies).min().unwrap_or(0),
+        wanted_copies: tensorkeel_core::Member::saved_copies_of(topology.members()).into(),
         lost: *is_lost,
     }
 }

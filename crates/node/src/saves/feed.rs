@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step};
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES, Upload};
 use tensorkeel_core::{Protocol, Result, frame};
-use tensorkeel_protocol::saving::COPIES;
 
 use super::disk::each_chunk;
 use super::order::Asker;
@@ -30,6 +29,7 @@ struct Shared {
     line: Mutex<Line>,
     /// Over all copies.
     done_bytes: AtomicU64,
+    copies: AtomicU64,
     broken: AtomicBool,
     /// The node supplies it, since one of several writers does not know it.
     manifest: OnceLock<(Blob, Vec<u8>)>,
@@ -54,6 +54,7 @@ impl Feed {
         let shared = Shared {
             line: Mutex::new(line),
             done_bytes: 0.into(),
+            copies: 1.into(),
             broken: false.into(),
             manifest: OnceLock::new(),
         };
@@ -63,6 +64,11 @@ impl Feed {
     /// Keeps the version's encoded manifest for the holders, and returns its blob.
     pub(super) fn keep_manifest(&self, bytes: Vec<u8>) -> Blob {
         self.0.manifest.get_or_init(|| (Blob::of(&bytes), bytes)).0
+    }
+
+    /// The publisher is told the mean progress of so many copies.
+    pub(super) fn expect_copies(&self, copies: usize) {
+        self.0.copies.store(copies as u64, Ordering::Relaxed);
     }
 
     /// How far all copies have come. It does not block.
@@ -106,7 +112,7 @@ impl Asker for Feed {
         // One that is frozen reads nothing, and others may be waiting for this order.
         self.checked(due.filter(|line| line.has_room()).map_or(Ok(()), |mut line| {
             line.reported = Instant::now();
-            line.send(&Step::Progress(done / COPIES as u64))
+            line.send(&Step::Progress(done / self.0.copies.load(Ordering::Relaxed)))
         }))
     }
 
@@ -178,6 +184,7 @@ mod tests {
         socket.set_write_timeout(Some(PROGRESS_INTERVAL)).unwrap();
         let line = Line { socket, protocol: Protocol::NEWEST, reported: Instant::now() };
         let shared = Shared {
+            copies: 1.into(),
             line: Mutex::new(line),
             done_bytes: 0.into(),
             broken: false.into(),

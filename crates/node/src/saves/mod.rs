@@ -39,7 +39,7 @@ use tensorkeel_core::weights::{
     Located, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
 };
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
-use tensorkeel_protocol::saving::{COPIES, Hosts};
+use tensorkeel_protocol::saving::Hosts;
 use tensorkeel_transport::{Service, Streams};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -232,7 +232,7 @@ impl Saves {
     fn may_be_needed(&self, placement_group: &PlacementGroup, hosts: &Hosts) -> bool {
         let (disk, me) = (self.disk(), self.replica_writer.me.key);
         // A disk that hangs can neither give nor delete anything, and its drain must end.
-        let is_written_off = || disk.is_hung() && hosts.counted(placement_group).len() == COPIES;
+        let is_written_off = || disk.is_hung() && hosts.counted(placement_group).len() == hosts.copies();
         placement_group.holders.iter().any(|id| id.key == me)
             || (placement_group.files().any(|blob| disk.has(&blob)) && !is_written_off())
     }

@@ -23,8 +23,7 @@ use tensorkeel_core::weights::{
 };
 use tensorkeel_core::{Error, Member, NodeId, Protocols, Result};
 use tensorkeel_protocol::saving::{
-    CONCURRENT_PLACEMENT_GROUPS, COPIES, Edit, Forms, Hosts, Part, Planned, Safeguard, Share,
-    plan_placement_groups,
+    CONCURRENT_PLACEMENT_GROUPS, Edit, Forms, Hosts, Part, Planned, Safeguard, Share, plan_placement_groups,
 };
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -163,9 +162,12 @@ impl<'a> Publish<'a> {
     ) -> Result<Self> {
         let keeper = feed.clone();
         let (blob, share) = blocking(move || (keeper.keep_manifest(share.manifest.encode()), share)).await;
-        if saves.hosts(&BTreeSet::new()).choose([], 0).is_none() {
+        let hosts = saves.hosts(&BTreeSet::new());
+        let copies = hosts.copies();
+        feed.expect_copies(copies);
+        if hosts.choose([], 0).is_none() {
             return Err(Error::Unavailable(format!(
-                "saving weights takes {COPIES} hosts, and the cluster has fewer"
+                "saving weights takes {copies} hosts, and the cluster has fewer"
             )));
         }
 
@@ -259,7 +261,7 @@ impl<'a> Publish<'a> {
 
     /// Whether the version is not yet saved, and other writers have yet to make two copies of something.
     fn awaits_others(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> bool {
-        let sound = placement_groups.iter().filter(|it| hosts.counted(it).len() == COPIES);
+        let sound = placement_groups.iter().filter(|it| hosts.counted(it).len() == hosts.copies());
         let (all_are_sound, blobs) =
             (sound.clone().count() == placement_groups.len(), sound.flat_map(PlacementGroup::shards));
         upload.state == UploadState::Open && !(all_are_sound && self.share.others.is_subset(&blobs.collect()))
@@ -269,7 +271,7 @@ impl<'a> Publish<'a> {
     fn outstanding(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> Vec<Planned> {
         let (me, verified) = (self.saves.replica_writer.me.key, self.verified.borrow());
         let doubtful = |placement_group: &&PlacementGroup| {
-            !verified.contains(&placement_group.id) || hosts.counted(placement_group).len() < COPIES
+            !verified.contains(&placement_group.id) || hosts.counted(placement_group).len() < hosts.copies()
         };
         let is_own =
             |it: &&PlacementGroup| it.shards().next().is_none_or(|blob| !self.share.others.contains(&blob));
@@ -419,7 +421,8 @@ impl<'a> Publish<'a> {
             .chain(no_room.values())
             .take(4)
             .map(|(member, refusal)| format!("; {}: {refusal}", member.name));
-        let text = format!("cannot get {COPIES} hosts to save the weights{}", reasons.collect::<String>());
+        let copies = self.hosts().copies();
+        let text = format!("cannot get {copies} hosts to save the weights{}", reasons.collect::<String>());
         let full = refusals.values().any(|(_, refusal)| matches!(refusal, Refusal::Full(_)));
         if full || !no_room.is_empty() { Error::Full(text) } else { Error::Unavailable(text) }
     }

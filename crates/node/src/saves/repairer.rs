@@ -12,7 +12,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::{Shipment, Touched};
 use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
 use tensorkeel_core::{Member, NodeId, Result};
-use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Safeguard};
+use tensorkeel_protocol::saving::{Edit, Hosts, Safeguard};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{debug, info, warn};
@@ -518,7 +518,7 @@ impl Repairer {
                 tally.unsettled_shards +=
                     u64::from(unsettled || could_spread || self.unmended.contains(&id)) * shards;
             }
-            if hosts.counted(placement_group).len() < COPIES {
+            if hosts.counted(placement_group).len() < hosts.copies() {
                 short.insert(id);
             } else if unsettled || hosts.shared_rack(placement_group).is_some() {
                 others.insert(id);
@@ -531,7 +531,7 @@ impl Repairer {
             }
         }
         // A newer backup may list them, so a drain must keep them in the cluster.
-        let is_draining = self.saves.me().is_some_and(|me| me.draining && !me.stopping);
+        let is_draining = self.saves.me().is_some_and(|me| !me.may_keep_files());
         for PlacementGroup { id, blobs, .. } in Vec::from_iter(self.unrecorded()) {
             counted.insert(id);
             // One is the manifest.
@@ -615,7 +615,7 @@ impl Repairer {
         files: PlacementGroup,
         hosts: &Hosts,
     ) -> Option<LocalBoxFuture<'static, Done>> {
-        let (saves, me) = (self.saves.clone(), self.saves.me().filter(|me| me.draining && !me.stopping)?);
+        let (saves, me) = (self.saves.clone(), self.saves.me().filter(|me| !me.may_keep_files())?);
         let hosts = self.partners.with_room(hosts, &files);
         let holders = hosts.repair(&files, me.id.key, &self.partners.failed(&files))?;
         if holders.iter().any(|holder| holder.id == me.id) || !saves.disk().has_rested(files.id, self.tick())

@@ -1,4 +1,4 @@
-//! Empties this node while it is marked as draining, or has been told to stop.
+//! Empties this node while it is marked as draining, or has been told to stop. A transient node gives up only its shards.
 //!
 //! Engines are refused anything new, and shards, sessions and chains are handed to the nodes
 //! that stay. Owners replace a draining backup by themselves, [`crate::saves`] hands over saved weights and the
@@ -83,7 +83,7 @@ impl Drain {
         });
         let drain = this.clone();
         this.directory.listen(move |news| {
-            if matches!(news, News::Members) {
+            if matches!(news, News::Members) || matches!(news, News::Recheck(it) if it.owner == me) {
                 drain.changed.notify_one();
             }
         });
@@ -93,7 +93,7 @@ impl Drain {
 
     /// Fails if an engine's next session or block should go to another node.
     pub(crate) fn admit(&self) -> Result<()> {
-        if self.is_draining() && !self.survey.targets().is_empty() {
+        if self.is_draining() && !self.survey.has_no_target() {
             return Err(Error::Unavailable("this node is being drained: use another".into()));
         }
         Ok(())
@@ -102,6 +102,12 @@ impl Drain {
     /// What an operator is told. It says that the node is drained only if etcd confirms that, since the tally of
     /// saved shards rests on a watch. No later record can list this node: each write compares its holders' marks.
     pub(crate) async fn confirmed_remains(&self, deadline: Instant) -> Remains {
+        let remains = self.confirm(deadline).await;
+        let has_all_files = !remains.is_opening_drives && self.saves.tally().unsettled_shards == 0;
+        Remains { is_whole: has_all_files && self.directory.is_ready(), ..remains }
+    }
+
+    async fn confirm(&self, deadline: Instant) -> Remains {
         let remains = self.remains();
         if !remains.is_drained() {
             return remains;
@@ -134,6 +140,8 @@ impl Drain {
                 .clone()
                 .or_else(|| Some(self.store.disks().obstacle()?.into()))
                 .or_else(|| self.saves.obstacle()),
+            incarnation: self.me.incarnation.0,
+            is_whole: false,
         }
     }
 
@@ -171,7 +179,7 @@ impl Drain {
         };
         let emptied = async {
             let (mut least, mut since) = (u64::MAX, Instant::now());
-            while least > 0 && since.elapsed() < STOP_TIMEOUT && !self.survey.targets().is_empty() {
+            while least > 0 && since.elapsed() < STOP_TIMEOUT && !self.survey.has_no_target() {
                 sleep(PAUSE).await;
                 let left = self.remains().in_memory();
                 if left < least || self.saves.is_handing_over() {
@@ -200,6 +208,10 @@ impl Drain {
             || self.directory.machine().topology().member(self.me.key).is_some_and(|me| me.draining)
     }
 
+    fn is_transient(&self, node: NodeId) -> bool {
+        self.directory.machine().topology().member(node.key).is_some_and(|it| it.transient)
+    }
+
     async fn run(self: Rc<Self>) {
         loop {
             self.changed.notified().await;
@@ -210,6 +222,12 @@ impl Drain {
                 self.obstacle.replace(failure.as_ref().map(Error::to_string));
                 let is_idle = failure.is_some() || self.remains().in_memory() == 0;
                 sleep(if is_idle { PAUSE_AFTER_FAILURE } else { PAUSE }).await;
+            }
+            if self.is_transient(self.me) && !self.owned().is_empty() {
+                self.silent.take();
+                drop(self.hand_over_shards().await);
+                sleep(PAUSE_AFTER_FAILURE).await;
+                self.changed.notify_one();
             }
             self.obstacle.take();
             self.duplicates.take();
@@ -226,7 +244,14 @@ impl Drain {
         let seated = self.directory.machine().topology().wanted_owners(|_| true);
         let handovers = self.owned().into_iter().map(|config| {
             let mut targets = self.survey.targets();
-            targets.sort_by_key(|target| (!seated.contains(&target.key), owned.get(target).copied()));
+            targets.retain(|target| !self.is_transient(*target));
+            targets.sort_by_key(|target| {
+                (
+                    self.directory.seems_dead(*target),
+                    !seated.contains(&target.key),
+                    owned.get(target).copied(),
+                )
+            });
             // A dead member owns the least of all, so it may come first. The next are then tried.
             targets.first().inspect(|target| *owned.entry(**target).or_default() += slots(&config));
             self.offer(targets, move || Order::Adopt(config.clone()))

@@ -4,6 +4,7 @@
 mod batches;
 mod collector;
 mod drain;
+mod expiry;
 mod gauges;
 mod migration;
 mod operator;
@@ -15,7 +16,6 @@ mod survey;
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_transport::{Channel, Links};
@@ -31,6 +31,7 @@ use self::policies::WEIGHTS;
 pub(crate) use self::rules::Rulebook;
 pub(crate) use self::shutdown::Shutdown;
 use self::survey::Survey;
+use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
@@ -64,7 +65,7 @@ pub(crate) struct Steered<'a> {
 }
 
 impl Steering {
-    pub(crate) fn start(node: Steered, clock: Clock, forget_lost_after: Duration) -> Self {
+    pub(crate) fn start(node: Steered, clock: Clock, config: &Config) -> Self {
         let Steered { links, catalog, store, directory, sessions, moves, prefixes, saves, weights } = node;
         let me = links.id();
         let rules = Rc::new(Rulebook::new(catalog.clone(), store.clone()));
@@ -89,6 +90,7 @@ impl Steering {
         .start();
         let survey = Survey::start(links.clone(), directory.clone(), store.clone());
         spawn_local(migration::migrate(store.memory().clone(), survey.clone(), orders.clone()));
+        expiry::start(config.expire_after, links, catalog, directory, clock);
         let drain = Drain::start(
             me,
             directory.clone(),
@@ -109,7 +111,7 @@ impl Steering {
         }
         .start();
         Collector::start(
-            forget_lost_after,
+            config.forget_lost_after,
             clock,
             links.clone(),
             directory.clone(),

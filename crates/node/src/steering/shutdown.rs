@@ -90,6 +90,11 @@ impl Shutdown {
         }
     }
 
+    /// Whether this node has been told to stop.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.has_begun.get()
+    }
+
     /// Runs `drain` if, and for as long as, another node stays.
     pub(crate) async fn while_others_stay(&self, drain: impl Future<Output = ()>) {
         let verdict = async {
@@ -234,9 +239,9 @@ impl Shutdown {
         self.directory.machine().topology().owners().collect()
     }
 
-    /// The members whose records say nothing of leaving. Some may be dead.
+    /// The members whose records say nothing of leaving. Some may be dead. No cluster goes on with transient ones alone.
     fn unmarked(&self) -> Vec<NodeId> {
-        let stays = |member: &&Member| !member.stopping && !member.draining;
+        let stays = |member: &&Member| !member.stopping && member.may_keep_shards();
         self.directory.machine().topology().members().filter(stays).map(|member| member.id).collect()
     }
 }

@@ -37,13 +37,23 @@ impl Survey {
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })
     }
 
-    /// The other nodes that are neither draining nor stopping, in a random order.
+    /// The other nodes that are neither draining nor stopping, in a random order. Those that seem dead come last.
     pub(crate) fn targets(&self) -> Vec<NodeId> {
-        let stays = |member: &&Member| !member.draining && !member.stopping && member.id.key != self.me.key;
-        let mut targets: Vec<_> =
-            self.directory.machine().topology().members().filter(stays).map(|member| member.id).collect();
+        let machine = self.directory.machine();
+        let mut targets =
+            Vec::from_iter(machine.topology().members().filter(|it| self.is_target(it)).map(|it| it.id));
         targets.shuffle(&mut rand::rng());
+        targets.sort_by_cached_key(|it| self.directory.seems_dead(*it));
         targets
+    }
+
+    /// Whether there are no [`Self::targets`].
+    pub(crate) fn has_no_target(&self) -> bool {
+        !self.directory.machine().topology().members().any(|it| self.is_target(it))
+    }
+
+    fn is_target(&self, member: &Member) -> bool {
+        !member.draining && !member.stopping && member.id.key != self.me.key
     }
 
     /// Those of the first few of `nodes` that answer, each with its free capacity, the largest first.

@@ -14,12 +14,11 @@ use futures::future::OptionFuture;
 use tensorkeel_core::engine::LoadProgress;
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Delta, Located, ModelName, VersionName};
-use tensorkeel_core::{Digest, Error, NodeId, Result};
+use tensorkeel_core::{Digest, Error, Member, NodeId, Result};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
 };
-use tensorkeel_protocol::saving::COPIES;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -373,7 +372,10 @@ impl Spread {
         // A feed ends at the first shard that its sender lacks, so what every holder has lacked goes last. Any other
         // change of the order would hold up the row behind.
         shards.sort_by_key(|(_, shard, _)| {
-            self.lacked.borrow().get(&shard.blob).map_or(0, |times| times / COPIES)
+            self.lacked
+                .borrow()
+                .get(&shard.blob)
+                .map_or(0, |times| times / usize::from(Member::MIN_SAVED_COPIES))
         });
         let received = Arc::<Received>::default();
         let transfer = Transfer { topic: self.topic, source, shards, stripe, received: received.clone() };

@@ -92,7 +92,8 @@ impl Group {
 
     /// Takes one backup from beyond the nearest candidates, since any host that runs is better than none.
     fn search_further(&mut self, now: Time, me: &Member, topology: &Topology, leases: &Leases) {
-        let is_untried = |it: &&Member| !it.draining && it.host != me.host && !self.probed.contains(&it.id);
+        let is_untried =
+            |it: &&Member| it.may_keep_shards() && it.host != me.host && !self.probed.contains(&it.id);
         let rest: Vec<_> =
             topology.successors(me.id.key).filter(is_untried).map(|member| member.id).collect();
         for &candidate in &rest {
@@ -112,7 +113,7 @@ impl Group {
 ///
 /// Neither silence nor a refused connection counts: the fault may be on this node's side.
 fn may_be_alone(me: &Member, topology: &Topology) -> bool {
-    let others = || topology.members().filter(|member| member.host != me.host);
+    let others = || topology.members().filter(|member| member.host != me.host && !member.transient);
     let second_host = others().next().map(|member| &member.host);
     others().all(|member| Some(&member.host) == second_host)
         || others().all(|member| member.draining)
@@ -121,7 +122,7 @@ fn may_be_alone(me: &Member, topology: &Topology) -> bool {
 
 /// The nearest in other racks, and then the whole ring. Probes are left for the latter, in case those racks are dead.
 fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item = &'a Member> {
-    let staying = || topology.successors(me.id.key).filter(|member| !member.draining);
+    let staying = || topology.successors(me.id.key).filter(|member| member.may_keep_shards());
     let ring = move || staying().filter(|member| topology.has_seat(member.id.key));
     let others = staying().filter(|member| !topology.has_seat(member.id.key) && !member.silent);
     let nearby = ring().take(if me.rack.is_some() { RACK_HORIZON } else { 0 });

@@ -228,7 +228,7 @@ impl Handover {
             && old.members().all(|it| it != *first && it != *second)
             && [self.me, *first].into_iter().all(|it| member(it).is_some_and(|it| it.host != veteran.host))
             && (!shares_rack(veteran.id) || shares_rack(*second))
-            && !veteran.draining
+            && veteran.may_keep_shards()
             && situation.may_answer(veteran.id)
         {
             *second = veteran.id;

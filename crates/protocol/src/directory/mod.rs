@@ -361,7 +361,8 @@ impl Directory {
 
     /// Whether this node could own the shard of `config` with as many backups as that has without the draining.
     pub fn could_keep(&self, now: Time, config: &ShardConfig) -> bool {
-        let stays = |node: &NodeId| self.topology.member(node.key).is_some_and(|member| !member.draining);
+        let stays =
+            |node: &NodeId| self.topology.member(node.key).is_some_and(|member| member.may_keep_shards());
         let situation = situation!(self, now);
         stays(&self.settings.me)
             && !situation.is_stopping()
@@ -388,7 +389,7 @@ impl Directory {
 
     /// Whether this node drains and has left every group. It may then be stopped at any moment, so it joins no other.
     pub fn has_retired(&self) -> bool {
-        self.topology.member(self.settings.me.key).is_some_and(|member| member.draining)
+        self.topology.member(self.settings.me.key).is_some_and(|member| !member.may_keep_shards())
             && self.replicas.iter().next().is_none()
             && self.claimed_shards() + self.backup_seats() == 0
     }

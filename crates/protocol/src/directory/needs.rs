@@ -121,7 +121,7 @@ impl Situation<'_> {
 
     /// Whether an owner on another host has no backup, and could have this node. One that is silent cannot.
     pub(super) fn is_awaited_as_backup(&self) -> bool {
-        let Some(me) = self.topology.member(self.settings.me.key).filter(|me| !me.draining) else {
+        let Some(me) = self.topology.member(self.settings.me.key).filter(|me| me.may_keep_shards()) else {
             return false;
         };
         let alone = self.topology.shards().filter(|config| config.backups.is_empty());
@@ -135,7 +135,7 @@ impl Situation<'_> {
         let rack = |node: &NodeId| self.topology.member(node.key).and_then(|member| member.rack.as_ref());
         let Some(own) = rack(&self.settings.me) else { return false };
         let is_elsewhere = |node| rack(node) != Some(own);
-        let staying = || self.topology.members().filter(|member| !member.draining);
+        let staying = || self.topology.members().filter(|member| member.may_keep_shards());
         let mut others = staying().filter_map(|member| member.rack.as_ref()).filter(|rack| *rack != own);
         self.group.probed.iter().any(is_elsewhere)
             && !self.group.backups.iter().any(is_elsewhere)
@@ -198,7 +198,8 @@ impl Situation<'_> {
             return false;
         }
         // One that drains cannot exit before it has been replaced, and meanwhile it refuses its engines' turns.
-        let stays = |backup: NodeId| self.topology.member(backup.key).is_some_and(|member| !member.draining);
+        let stays =
+            |backup: NodeId| self.topology.member(backup.key).is_some_and(|member| member.may_keep_shards());
         let working =
             config.backups.iter().filter(|backup| self.answers(**backup) && stays(**backup)).count();
         // Once it has caught up, the next handover can build on it.

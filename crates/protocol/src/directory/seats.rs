@@ -24,7 +24,7 @@ impl Topology {
     ///
     /// Seats are given in the racks that have the fewest. They are taken where there are the most, from those with the least range.
     pub fn wanted_owners(&self, is_fit: impl Fn(&Member) -> bool) -> BTreeSet<NodeKey> {
-        let staying = || self.members().filter(|member| !member.draining);
+        let staying = || self.members().filter(|member| member.may_keep_shards());
         if !self.is_large() {
             return staying().map(|member| member.id.key).collect();
         }
@@ -49,7 +49,7 @@ impl Topology {
     /// The members that found the first shards, were there none yet.
     pub(super) fn choose_founders(&self) -> BTreeSet<NodeKey> {
         let mut racks = BTreeMap::<Option<&Name>, Rack>::new();
-        for member in self.members().filter(|member| !member.draining) {
+        for member in self.members().filter(|member| member.may_keep_shards()) {
             racks.entry(member.rack.as_ref()).or_default().waiting.push(member.id.key);
         }
         deal(racks.into_values().collect(), self.max_owners())

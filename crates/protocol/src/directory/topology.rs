@@ -11,7 +11,9 @@ use super::ReplicaId;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct Topology {
     members: BTreeMap<NodeKey, Member>,
-    /// The last life of each node that an operator has declared dead. That goes for the earlier ones too.
+    /// How many of them are transient.
+    transient: usize,
+    /// The last life of each node that has expired, or that an operator has declared dead. That goes for the earlier ones too.
     forgotten: BTreeMap<NodeKey, Incarnation>,
     shards: BTreeMap<ShardId, ShardConfig>,
     /// The last life of each node that was seen to lose a shard.
@@ -39,7 +41,7 @@ impl Topology {
 
     /// How many members should own shards, were all of them running.
     pub fn seats(&self) -> usize {
-        self.members.len().min(self.max_owners())
+        (self.members.len() - self.transient).min(self.max_owners())
     }
 
     pub(super) fn max_owners(&self) -> usize {
@@ -56,15 +58,19 @@ impl Topology {
         self.owners.contains_key(&node)
     }
 
-    /// Whether some life of this node owns a shard, or it is to found some. In a cluster that is not large, all count.
+    /// Whether some life of this node owns a shard, or it is to found some. In a cluster that is not large, all that are not transient count.
     pub(super) fn has_seat(&self, key: NodeKey) -> bool {
         let first = self.owners.range(NodeId { key, incarnation: Incarnation(0) }..).next();
-        !self.is_large() || first.is_some_and(|(owner, _)| owner.key == key) || self.founders.contains(&key)
+        let is_transient = || self.member(key).is_some_and(|it| it.transient);
+        !self.is_large() && !is_transient()
+            || first.is_some_and(|(owner, _)| owner.key == key)
+            || self.founders.contains(&key)
     }
 
     /// The members that make the first shards, in the order of the ring.
     pub(super) fn founders(&self) -> impl Iterator<Item = NodeKey> {
-        self.members.keys().copied().filter(|key| !self.is_large() || self.founders.contains(key))
+        let lasting = self.members().filter(|it| !it.transient).map(|it| it.id.key);
+        lasting.filter(|key| !self.is_large() || self.founders.contains(key))
     }
 
     /// Whether every slot has had a shard.
@@ -103,6 +109,8 @@ impl Topology {
     }
 
     /// Whether `node` can never act again. Silence is no proof: only a successor or an operator's word is.
+    ///
+    /// One that has expired counts too. It may run, but no shard names it, it can take none, and its peers refuse it.
     pub fn is_proved_dead(&self, node: NodeId) -> bool {
         self.member(node.key).is_some_and(|member| member.id.incarnation > node.incarnation)
             || self.forgotten.get(&node.key).is_some_and(|last| *last >= node.incarnation)
@@ -118,7 +126,7 @@ impl Topology {
         !self.is_owner(node)
             && match member {
                 Some(member) if self.is_large() => member.silent,
-                member => has_lost_shards && member.is_none_or(|member| !member.draining),
+                member => has_lost_shards && member.is_none_or(Member::may_keep_shards),
             }
     }
 
@@ -181,12 +189,15 @@ impl Topology {
 
     pub(crate) fn learn_member(&mut self, member: Member) {
         if !self.is_proved_dead(member.id) {
-            self.members.insert(member.id.key, member);
+            self.transient += usize::from(member.transient);
+            let earlier = self.members.insert(member.id.key, member);
+            self.transient -= usize::from(earlier.is_some_and(|it| it.transient));
         }
     }
 
     pub(crate) fn forget_member(&mut self, key: NodeKey) {
         if let Some(member) = self.members.remove(&key) {
+            self.transient -= usize::from(member.transient);
             self.forget(member.id);
         }
     }

@@ -38,7 +38,7 @@ pub fn ring_from(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &M
 
 /// Whether `member` gives up its fragments. One that only stops keeps them.
 pub fn is_leaving(member: &Member) -> bool {
-    member.draining && !member.stopping
+    !member.may_keep_files()
 }
 
 /// That of `group`, unless its record is of no use to this release.

@@ -10,8 +10,6 @@ use tensorkeel_core::{Digest, Member, Name, NodeId, NodeKey};
 
 use super::Safeguard;
 
-/// How many hosts keep each shard.
-pub const COPIES: usize = 2;
 /// A rack is taken to be down once so many of its nodes are shunned. To try them all could outlast the shunning.
 const SHUNNED_PER_RACK: usize = 2;
 
@@ -24,14 +22,14 @@ pub struct Hosts {
     racks_down: BTreeSet<Name>,
     /// Those that are known to be up, whatever their racks are.
     heard: BTreeSet<NodeId>,
+    copies: usize,
 }
 
 impl Hosts {
-    /// All `members` but those that are draining, and the processes in `shunned`, which are silent or full.
+    /// All `members` but those that are draining or transient, and the processes in `shunned`, which are silent or full.
     pub fn new(members: impl IntoIterator<Item = Member>, shunned: &BTreeSet<NodeId>) -> Self {
-        // One that only stops will be back with its disk.
-        let stays = |member: &Member| !member.draining || member.stopping;
-        let (staying, draining): (Vec<_>, Vec<_>) = members.into_iter().partition(stays);
+        let (staying, draining): (Vec<_>, Vec<_>) = members.into_iter().partition(Member::may_keep_files);
+        let copies = Member::saved_copies_of(staying.iter().chain(&draining));
         let (unusable, usable): (Vec<_>, Vec<_>) =
             staying.into_iter().partition(|member| shunned.contains(&member.id));
         let is_down = |member: &&Member| {
@@ -42,7 +40,13 @@ impl Hosts {
             usable: usable.into_iter().map(|member| (member.id.key, member)).collect(),
             passed_over: unusable.into_iter().chain(draining).map(|member| (member.id.key, member)).collect(),
             heard: BTreeSet::new(),
+            copies: copies.into(),
         }
+    }
+
+    /// How many hosts should keep each shard.
+    pub fn copies(&self) -> usize {
+        self.copies
     }
 
     /// The same, given that the processes in `heard` have just answered.
@@ -63,16 +67,16 @@ impl Hosts {
                 .get(&id.key)
                 .filter(|member| member.id == *id || !Safeguard::VouchAfterRestart.is_on())
         };
-        on_different_hosts(placement_group.holders.iter().filter_map(vouched))
+        on_different_hosts(placement_group.holders.iter().filter_map(vouched), self.copies)
     }
 
     /// Holders on different hosts: first `preferred` in order, then others in an order that `seed` fixes.
     /// The second is in another rack than the first if it can be. `None` if there are too few hosts.
     pub fn choose(&self, preferred: impl IntoIterator<Item = NodeKey>, seed: u64) -> Option<Vec<Member>> {
-        self.choose_despite(preferred, seed, &[], false)
+        self.choose_despite(preferred, seed, &[], false).filter(|chosen| chosen.len() == self.copies)
     }
 
-    /// Those that have `failed` come last, in that order. If it `is_urgent`, that weighs more than racks do.
+    /// It may give too few. Those that have `failed` come last, in that order. If it `is_urgent`, that weighs more than racks do.
     fn choose_despite(
         &self,
         preferred: impl IntoIterator<Item = NodeKey>,
@@ -91,29 +95,31 @@ impl Hosts {
         let apart = preferred.iter().filter(|member| !member.shares_rack_with(first));
         let likely = others.iter().filter(|member| !is_urgent || rank(member).is_none());
         let apart = apart.chain(likely.filter(|member| self.is_apart(member, first)));
-        let chosen =
-            on_different_hosts([&first].into_iter().chain(apart).chain(&preferred).chain(&others).copied());
-        (chosen.len() == COPIES).then(|| chosen.into_iter().cloned().collect())
+        let second = apart.filter(|member| member.host != first.host || !Safeguard::DifferentHosts.is_on());
+        let second = second.filter(|member| member.id != first.id).take(1);
+        let ranked = [&first].into_iter().chain(second).chain(&preferred).chain(&others).copied();
+        Some(on_different_hosts(ranked, self.copies).into_iter().cloned().collect())
     }
 
     /// Whether `me`, which has files of `placement_group`, has something to settle: too few copies count, or its own does
     /// not, and so must be vouched for again or given up.
     pub fn is_unsettled(&self, placement_group: &PlacementGroup, me: NodeId) -> bool {
         let counted = self.counted(placement_group);
-        counted.len() < COPIES || counted.iter().all(|member| member.id != me)
+        counted.len() < self.copies || counted.iter().all(|member| member.id != me)
     }
 
     /// Whether the copies that count stand in one rack, although another could take one.
     pub fn could_spread(&self, placement_group: &PlacementGroup) -> bool {
-        let [one, other] = self.counted(placement_group)[..] else { return false };
-        one.shares_rack_with(other)
+        let [one, ..] = self.counted(placement_group)[..] else { return false };
+        self.shared_rack(placement_group).is_some()
             && self.usable.values().any(|member| self.is_apart(member, one) && member.host != one.host)
     }
 
-    /// The rack in which both copies that count stand, if they do.
+    /// The rack in which all the copies that count stand, if there are several.
     pub fn shared_rack(&self, placement_group: &PlacementGroup) -> Option<&Name> {
-        let [one, other] = self.counted(placement_group)[..] else { return None };
-        one.rack.as_ref().filter(|_| one.shares_rack_with(other))
+        let counted = self.counted(placement_group);
+        let [one, _, ..] = counted[..] else { return None };
+        one.rack.as_ref().filter(|_| counted.iter().all(|other| one.shares_rack_with(other)))
     }
 
     /// The holders that `me`, which has files of `placement_group`, should bring about.
@@ -132,8 +138,16 @@ impl Hosts {
         let seed =
             placement_group.holders.iter().fold(placement_group.id.upload.0, |seed, id| seed ^ id.key.0);
         let preferred = self.preferred(placement_group, me);
-        self.choose_despite(preferred.iter().copied(), seed, &failed, counted.len() < COPIES)
-            .or_else(|| self.last_resort(&preferred, me, &failed).filter(|_| counted.is_empty()))
+        let chosen =
+            self.choose_despite(preferred.iter().copied(), seed, &failed, counted.len() < self.copies)?;
+        match chosen.len() {
+            all if all == self.copies => Some(chosen),
+            some if some <= counted.len() => None,
+            1 => self.last_resort(&preferred, me, &failed),
+            // With too few hosts each still gets a copy, and nobody gives one up.
+            _ if chosen.iter().any(|it| it.id.key == me) => Some(chosen),
+            _ => self.passed_over.get(&me).map(|me| [chosen, vec![me.clone()]].concat()),
+        }
     }
 
     /// A node of the only usable host, and `me`, which is passed over and keeps its copy until there is a second.
@@ -176,7 +190,9 @@ impl Hosts {
 pub fn receivers(mut members: Vec<Member>, me: NodeKey, holders: &[NodeId], upload: UploadId) -> Vec<Member> {
     let host = members.iter().find(|member| member.id.key == me).map(|me| me.host.clone());
     let is_holder = |member: &Member| holders.iter().any(|holder| holder.key == member.id.key);
-    members.retain(|it| Some(&it.host) != host.as_ref() && !it.stopping && (!it.draining || is_holder(it)));
+    members.retain(|it| {
+        Some(&it.host) != host.as_ref() && !it.stopping && (it.may_keep_files() || is_holder(it))
+    });
     members.sort_by_cached_key(|member| Reverse((is_holder(member), mix(upload.0, member.id.key.0))));
     members
 }
@@ -186,11 +202,11 @@ pub(super) fn mix(a: u64, b: u64) -> u64 {
     u128::from_le_bytes(digest.0) as u64
 }
 
-fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<&'a Member> {
+fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>, copies: usize) -> Vec<&'a Member> {
     let mut hosts = BTreeSet::new();
     let host_of =
         |member: &'a Member| if Safeguard::DifferentHosts.is_on() { &member.host } else { &member.name };
-    members.filter(|member| hosts.insert(host_of(member))).take(COPIES).collect()
+    members.filter(|member| hosts.insert(host_of(member))).take(copies).collect()
 }
 
 #[cfg(test)]
@@ -308,6 +324,22 @@ mod tests {
 
         (all[0].stopping, all[1].stopping, all[2].stopping) = (true, true, true);
         assert!(of(&all, 0) == first[1..] && of(&all, 1) == first[1..]);
+    }
+
+    #[test]
+    fn the_largest_setting_counts_and_too_few_hosts_still_get_a_copy_each() {
+        let mut all = members("abcde");
+        let (two, four) = (placement_group_on(&all[..2]), placement_group_on(&all[..4]));
+        assert_eq!(repair(&all, &[], &four, 3), Some(vec![0, 1]));
+
+        all[4].saved_copies = 4;
+
+        assert_eq!(repair(&all, &[], &two, 0).unwrap().len(), 4);
+        assert_eq!(repair(&all, &[1], &four, 0), Some(vec![0, 2, 3, 4]));
+        assert_eq!(repair(&all, &[1, 2, 3], &four, 0), Some(vec![0, 4]));
+        assert_eq!(repair(&all, &[2, 3, 4], &four, 0), None);
+        all[0].transient = true;
+        assert_eq!(repair(&all, &[2, 3], &two, 0), Some(vec![1, 4, 0]));
     }
 
     #[test]

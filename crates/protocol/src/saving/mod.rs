@@ -12,7 +12,7 @@ mod safeguard;
 
 pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
 pub use forms::{Forms, MAX_DELTA_STEPS};
-pub use holders::{COPIES, Hosts, receivers};
+pub use holders::{Hosts, receivers};
 pub use meetings::{Meetings, Part, Share};
 pub use placement_groups::{CONCURRENT_PLACEMENT_GROUPS, Planned, plan_placement_groups};
 pub use safeguard::Safeguard;

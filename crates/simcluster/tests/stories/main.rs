@@ -23,6 +23,7 @@ mod seats;
 mod simulator;
 mod states;
 mod training;
+mod turnover;
 mod upcoming;
 mod weights;
 mod writers;

@@ -150,9 +150,13 @@ impl fmt::Display for Model {
             writeln!(f, "{}@{}{aliases}, {size} in {shards}", saved.model, saved.version)?;
             match saved.lost {
                 true => writeln!(f, "  on disk    lost: {LOST_ADVICE}")?,
-                false => {
-                    writeln!(f, "  on disk    {}; {} of 2 copies count", list(&saved.holders), saved.copies)?
-                }
+                false => writeln!(
+                    f,
+                    "  on disk    {}; {} of {} copies count",
+                    list(&saved.holders),
+                    saved.copies,
+                    saved.wanted_copies
+                )?,
             }
             let (whole, loading): (Vec<_>, Vec<_>) =
                 replicas.iter().partition(|it| it.loaded_bytes == it.total_bytes);

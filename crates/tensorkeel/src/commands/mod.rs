@@ -18,6 +18,7 @@ pub(crate) mod node;
 pub(crate) mod picker;
 pub(crate) mod policy;
 pub(crate) mod publish;
+pub(crate) mod restart;
 pub(crate) mod rollout;
 pub(crate) mod sessions;
 pub(crate) mod status;

@@ -31,6 +31,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 /// What a cluster of so few hosts cannot promise.
 pub(super) fn caveat(hosts: usize) -> Option<&'static str> {
     match hosts {
+        0 => Some("Every host is transient, so none may keep the directory. Start some without --transient."),
         1 => Some(
             "With one host nothing has a second copy: a restart loses every session, and weights cannot be \
              saved, which takes two hosts. Answers are still right.",
@@ -62,7 +63,9 @@ struct Member {
     host: Name,
     address: String,
     incarnation: u64,
+    rack: Option<Name>,
     draining: bool,
+    transient: bool,
     owned_shards: usize,
     backed_shards: usize,
 }
@@ -75,6 +78,8 @@ impl Report {
             config.backups.iter().for_each(|&backup| seats.entry(backup).or_default().1 += 1);
         }
         let hosts = map.members.iter().map(|member| &member.host).collect::<HashSet<_>>().len();
+        let lasting = map.members.iter().filter(|it| !it.transient).map(|it| &it.host);
+        let caveat = caveat(lasting.collect::<HashSet<_>>().len());
         let members = map.members.into_iter().map(|member| {
             let (owned_shards, backed_shards) = seats.get(&member.id).copied().unwrap_or_default();
             Member {
@@ -82,7 +87,9 @@ impl Report {
                 host: member.host,
                 address: member.address,
                 incarnation: member.id.incarnation.0,
+                rack: member.rack,
                 draining: member.draining,
+                transient: member.transient,
                 owned_shards,
                 backed_shards,
             }
@@ -90,7 +97,7 @@ impl Report {
         let mut members: Vec<_> = members.collect();
         // By length first, so that host-2 comes before host-10.
         members.sort_by_key(|member| (member.name.as_str().len(), member.name.clone()));
-        Self { node, status, hosts, shards: map.shards.len(), lost_versions, members, caveat: caveat(hosts) }
+        Self { node, status, hosts, shards: map.shards.len(), lost_versions, members, caveat }
     }
 }
 
@@ -151,8 +158,10 @@ impl fmt::Display for Report {
         writeln!(f)?;
 
         let row = |member: &Member| {
+            let marks = [(member.draining, " (draining)"), (member.transient, " (transient)")];
+            let marks = String::from_iter(marks.iter().filter(|it| it.0).map(|it| it.1));
             [
-                format!("{}{}", member.name, if member.draining { " (draining)" } else { "" }),
+                format!("{}{marks}", member.name),
                 member.host.to_string(),
                 member.address.clone(),
                 member.owned_shards.to_string(),

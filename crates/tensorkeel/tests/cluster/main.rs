@@ -47,6 +47,7 @@ mod spares;
 mod stored;
 mod superseded;
 mod tight_memory;
+mod turnover;
 mod versions;
 mod web;
 mod writer;

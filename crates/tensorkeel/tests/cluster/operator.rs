@@ -36,6 +36,8 @@ async fn a_node_is_forgotten_only_once_its_port_is_closed() -> Result<()> {
     let host = name.clone();
     catalog
         .join(&Applicant {
+            transient: false,
+            saved_copies: 2,
             name: name.clone(),
             host,
             address,

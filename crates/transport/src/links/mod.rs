@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::frame::{self, FrameError};
-use tensorkeel_core::{Member, NodeId, Protocol};
+use tensorkeel_core::{Member, NodeId, NodeKey, Protocol};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -135,6 +135,8 @@ pub enum Channel {
     Records,
     /// Requests to note etcd's latest write on disk.
     Witnesses,
+    /// Whether a member should stay one.
+    Expiry,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.
@@ -230,6 +232,11 @@ impl Links {
         self.learn(member.id, &member.address, agreed.unwrap_or(ours.newest));
     }
 
+    /// Ends all traffic with the present life of a node that has left the cluster. A later life is welcome.
+    pub fn remove_member(&self, node: NodeKey) {
+        self.part_with(self.endpoint.remove(node));
+    }
+
     /// The version in which this node talks with `peer`. Send it no kind of message that is newer.
     pub fn protocol_with(&self, peer: NodeId) -> Protocol {
         self.endpoint.protocol_with(peer)
@@ -278,13 +285,16 @@ impl Links {
         self.peers.borrow().get(&peer).map_or(0, |peer| peer.pulse.get())
     }
 
-    pub(crate) fn learn(&self, id: NodeId, address: &str, protocol: Protocol) {
-        let superseded = self.endpoint.learn(id, address, protocol);
-        if let Some(peer) = superseded.and_then(|old| self.peers.borrow_mut().remove(&old)) {
+    fn part_with(&self, ended: Option<NodeId>) {
+        if let Some(peer) = ended.and_then(|old| self.peers.borrow_mut().remove(&old)) {
             peer.hang_up();
             self.clear_rejection(peer.id);
             self.report(peer.id, Down::Refused);
         }
+    }
+
+    pub(crate) fn learn(&self, id: NodeId, address: &str, protocol: Protocol) {
+        self.part_with(self.endpoint.learn(id, address, protocol));
         let peer = self.peers.borrow().get(&id).cloned();
         // What was queued before its version was known may be unreadable there.
         if let Some(peer) = peer.filter(|peer| peer.protocol.replace(protocol) != protocol && peer.can_send())

@@ -59,7 +59,7 @@ function showHealth({ members, versions, node }) {
   const silent = members.filter(({ vitals }) => !vitals).length;
   const unready = members.filter(({ vitals }) => vitals && !vitals.ready).length;
   const lost = versions?.filter((it) => it.lost).length;
-  const short = versions?.filter((it) => it.copies < 2 && !it.lost).length;
+  const short = versions?.filter((it) => it.copies < it.wanted_copies && !it.lost).length;
   const drives = sum(members, ({ vitals }) => vitals?.troubled_drives ?? 0);
   const troubles = [
     lost && `${count(lost, "version")} lost`,

@@ -18,6 +18,8 @@ async fn start() -> Result<(Metadata, Catalog)> {
 async fn join(catalog: &Catalog, node: usize) -> Result<Member> {
     let name = Name::new(&format!("node-{node}"))?;
     let applicant = Applicant {
+        transient: false,
+        saved_copies: 2,
         host: name.clone(),
         name,
         address: "a:1".into(),

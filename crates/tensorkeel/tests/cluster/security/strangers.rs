@@ -41,6 +41,8 @@ async fn cluster_id(cluster: &Fixture) -> Result<ClusterId> {
     let address = "127.0.0.1:1".to_owned();
     let joined = catalog
         .join(&Applicant {
+            transient: false,
+            saved_copies: 2,
             host: name.clone(),
             name,
             address,
