@@ -249,8 +249,9 @@ impl Catalog {
             CatalogError::Invalid(format!("there is no generation after {}", latest.generation()))
         })?;
         let max_owners = backup.census.max_owners.or(Some(DEFAULT_MAX_OWNERS));
-        let [marker, founding] =
-            [RESTORING, FORMAT].map(|format| encode(&Founding { format, id, initial_hosts, max_owners }));
+        // Drives keep nothing that was written under another id, so no fragment of unpacked fp8 is left.
+        let [marker, founding] = [RESTORING, FORMAT]
+            .map(|format| encode(&Founding { format, id, initial_hosts, max_owners, packs_fp8: true }));
 
         // Copies may have moved to any member since the backup, even to one that it does not know.
         let replaced = self.census().await?.filter(|census| id.succeeds(census.cluster));

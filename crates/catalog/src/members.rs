@@ -54,6 +54,8 @@ pub struct Joined {
     pub first_owners: u32,
     /// How many members own shards at most.
     pub max_owners: u32,
+    /// Whether chunks of fp8 are packed on the drives. All writers of a chunk must agree, so it never changes.
+    pub packs_fp8: bool,
 }
 
 /// Written once for each generation. The format comes first, so that every version can read it.
@@ -63,6 +65,7 @@ pub(crate) struct Founding {
     pub(crate) initial_hosts: u32,
     /// `None` in a cluster from before there was such a limit.
     pub(crate) max_owners: Option<u32>,
+    pub(crate) packs_fp8: bool,
 }
 
 impl Record for Founding {
@@ -70,12 +73,18 @@ impl Record for Founding {
     type Tail = FoundingTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { format, id, initial_hosts, max_owners } = *self;
-        ((format, id.0, initial_hosts), FoundingTail { max_owners })
+        let Self { format, id, initial_hosts, max_owners, packs_fp8 } = *self;
+        ((format, id.0, initial_hosts), FoundingTail { max_owners, packs_fp8 })
     }
 
     fn load((format, id, initial_hosts): Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
-        Ok(Self { format, id: ClusterId(id), initial_hosts, max_owners: tail.max_owners })
+        Ok(Self {
+            format,
+            id: ClusterId(id),
+            initial_hosts,
+            max_owners: tail.max_owners,
+            packs_fp8: tail.packs_fp8,
+        })
     }
 }
 
@@ -123,9 +132,16 @@ impl Catalog {
         });
         let member = member.await?.expect("joining writes a record");
         self.guard.member.get_or_init(|| member.id.key);
-        let Founding { id: cluster, initial_hosts, max_owners, .. } = founding;
+        let Founding { id: cluster, initial_hosts, max_owners, packs_fp8, .. } = founding;
         let max_owners = max_owners.unwrap_or(DEFAULT_MAX_OWNERS);
-        Ok(Joined { member, cluster, initial_hosts, first_owners: founding.first_owners(), max_owners })
+        Ok(Joined {
+            member,
+            cluster,
+            initial_hosts,
+            first_owners: founding.first_owners(),
+            max_owners,
+            packs_fp8,
+        })
     }
 
     /// The member called `name`.
@@ -193,7 +209,7 @@ impl Catalog {
         if record.is_none() && applicant.remembered.is_none() {
             let id = ClusterId::first(rand::random());
             let (initial_hosts, max_owners) = (applicant.initial_hosts, Some(applicant.max_owners));
-            let founding = Founding { format: FORMAT, id, initial_hosts, max_owners };
+            let founding = Founding { format: FORMAT, id, initial_hosts, max_owners, packs_fp8: true };
             let put = Op::put(key.clone(), encode(&founding));
             let create = Txn::when([Compare::modified_at(key.clone(), 0)], [put], []);
             record = self.transact(vec![create.into(), Op::get(key)]).await?.records.pop();
@@ -290,6 +306,7 @@ mod tests {
 
         let old = read(encode_plain(&(FORMAT, ClusterId::first(7), 400u32)));
         assert_eq!((old.id, old.first_owners()), (ClusterId::first(7), 400));
+        assert!(!old.packs_fp8, "its drives may have fragments of fp8 that is not packed");
         assert_eq!(read(encode(&Founding { max_owners: Some(128), ..old })).first_owners(), 128);
     }
 

@@ -1,4 +1,4 @@
-//! The bf16 code, in both directions.
+//! The codes for bf16 and fp8, in both directions.
 
 use std::io::Read;
 

@@ -105,7 +105,7 @@ async fn serve(
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
     let rdma = cards.as_ref().and_then(|cards| cards.rdma.clone());
-    let transport = listener.secured(security).packing(config.packing).rdma(rdma).start(
+    let transport = listener.secured(security).packing(config.packing, config.processors).rdma(rdma).start(
         &joined.member,
         joined.cluster,
         config.link_bytes_per_s,
@@ -133,8 +133,7 @@ async fn serve(
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
     let weights =
         Weights::start(&config, clock, &transport, memory.clone(), saves.clone(), directory.clone());
-    let store =
-        Store::start(&config, (joined.cluster, &catalog), clock, &transport, directory.clone(), memory);
+    let store = Store::start(&config, (&joined, &catalog), clock, &transport, directory.clone(), memory);
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let opening = store.clone();
     spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));

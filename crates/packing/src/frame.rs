@@ -3,16 +3,24 @@
 //! The header has the raw length and that of the body in two bytes each, the window's lowest exponent, and the number
 //! of exceptions. An exception is two bytes: a number's position in twelve bits, and then the four bits of its gap. A
 //! frame that would have too many, or would not shrink, is *stored*: its raw bytes follow the header.
+//! A frame of fp8 has the same header, and a body of its own.
 //!
 //! Everything here is inlined, so that it is compiled with its caller's processor features.
 
+use std::cell::Cell;
+
+use crate::code::Levels;
+use crate::fp8::{self, Scratch};
 use crate::group::{self, COLUMNS, GAP, KEPT_BYTES, NUMBERS, RAW_BYTES, ROWS, get, set};
-use crate::{FRAME_BYTES, Malformed, code};
+use crate::lanes::{Lanes, ones};
+use crate::{Codes, FRAME_BYTES, Malformed};
 
 pub(crate) const HEADER_BYTES: usize = 6;
 const GROUPS: usize = FRAME_BYTES / RAW_BYTES;
 /// In place of the number of exceptions.
 const STORED: u8 = u8::MAX;
+/// In place of the window of a frame that would otherwise count as stored.
+const FP8: u8 = 1;
 /// A sample is four runs of this many numbers.
 const RUN_NUMBERS: usize = 64;
 const SAMPLED_NUMBERS: usize = 4 * RUN_NUMBERS;
@@ -21,35 +29,65 @@ const NUMBERS_PER_EXCEPTION: usize = 16;
 /// The codes are shortest if the mean exponent lies between this and one more above the window's lowest, in 256ths.
 const MEAN_IN_WINDOW: u16 = 9 * 256 + 64;
 
+thread_local! {
+    /// Kept between calls, since clearing it would take as long as packing a small block.
+    static ROOM: Cell<Option<Box<(Levels, Scratch)>>> = const { Cell::new(None) };
+}
+
 /// `extract` is like [`crate::bits::extractor`].
 #[inline(always)]
-pub(crate) fn pack_all(raw: &[u8], extract: impl Fn(u64, u64) -> u64 + Copy, packed: &mut Vec<u8>) {
+pub(crate) fn pack_all(
+    raw: &[u8],
+    codes: Codes,
+    (extract, lanes): (impl Fn(u64, u64) -> u64 + Copy, impl Lanes),
+    packed: &mut Vec<u8>,
+) {
+    let mut room = take_room();
+    let (levels, scratch) = &mut *room;
     for frame in raw.chunks(FRAME_BYTES) {
         let start = packed.len();
-        if let Some(lowest) = window(frame)
-            && pack(frame, lowest, extract, packed)
+        if let Some(lowest) = window(frame) {
+            if pack(frame, lowest, extract, levels, packed) {
+                continue;
+            }
+        } else if codes == Codes::All
+            && let Some(ranking) = fp8::ranking(frame, lanes)
         {
-            continue;
+            packed.extend([0; HEADER_BYTES]);
+            fp8::pack(frame, &ranking, lanes, scratch, packed);
+            let body_bytes = packed.len() - start - HEADER_BYTES;
+            if body_bytes < frame.len() {
+                packed[start..][..HEADER_BYTES].copy_from_slice(&header(frame, body_bytes, FP8, STORED));
+                continue;
+            }
         }
         packed.truncate(start);
         packed.extend(header(frame, frame.len(), 0, STORED));
         packed.extend_from_slice(frame);
     }
+    ROOM.set(Some(room));
 }
 
 /// `deposit` is like [`crate::bits::depositor`].
 #[inline(always)]
 pub(crate) fn unpack_all(
     mut packed: &[u8],
-    deposit: impl Fn(u64, u64) -> u64 + Copy,
+    (deposit, lanes): (impl Fn(u64, u64) -> u64 + Copy, impl Lanes),
     mut raw: &mut [u8],
 ) -> Result<(), Malformed> {
+    let mut room = take_room();
+    let (levels, scratch) = &mut *room;
     while let Some(&header) = packed.first_chunk() {
         let ((raw_bytes, packed_bytes), [.., lowest, exceptions]) = (lengths(header)?, header);
         let body = &packed.split_off(..packed_bytes).ok_or(Malformed)?[HEADER_BYTES..];
         let frame = raw.split_off_mut(..raw_bytes).ok_or(Malformed)?;
-        unpack(body, lowest, exceptions, deposit, frame).ok_or(Malformed)?;
+        let unpacked = match (lowest, exceptions) {
+            (FP8, STORED) => fp8::unpack(body, lanes, scratch, frame),
+            _ => unpack(body, lowest, exceptions, deposit, levels, frame),
+        };
+        unpacked.ok_or(Malformed)?;
     }
+    ROOM.set(Some(room));
     if packed.is_empty() && raw.is_empty() { Ok(()) } else { Err(Malformed) }
 }
 
@@ -98,15 +136,17 @@ pub(crate) fn pack(
     frame: &[u8],
     lowest: u8,
     extract: impl Fn(u64, u64) -> u64,
+    levels: &mut Levels,
     packed: &mut Vec<u8>,
 ) -> bool {
     let ((groups, rest), start) = (frame.as_chunks(), packed.len());
     packed.resize(start + HEADER_BYTES + groups.len() * KEPT_BYTES, 0);
     let places = packed[start + HEADER_BYTES..].as_chunks_mut().0;
-    let (mut pairs, mut gaps) = ([[0; _]; GROUPS], [[0; COLUMNS]; GROUPS]);
-    for (((group, kept), pairs), gaps) in groups.iter().zip(places).zip(&mut pairs).zip(&mut gaps) {
-        prefetch(group.as_ptr().wrapping_add(FRAME_BYTES));
-        *gaps = group::split(group, base(lowest), kept, pairs);
+    let (mut pairs, mut gaps) = ([0; _], [[0; COLUMNS]; GROUPS]);
+    for (at, ((group, kept), gaps)) in groups.iter().zip(places).zip(&mut gaps).enumerate() {
+        prefetch(group);
+        *gaps = group::split(group, base(lowest), kept, &mut pairs);
+        levels.set(at, &pairs);
     }
     packed.extend_from_slice(rest);
 
@@ -125,7 +165,7 @@ pub(crate) fn pack(
             }
         }
     }
-    code::encode(&pairs[..groups.len()], extract, packed);
+    levels.encode(groups.len(), extract, packed);
     let body_bytes = packed.len() - start - HEADER_BYTES;
     packed[start..][..HEADER_BYTES].copy_from_slice(&header(frame, body_bytes, lowest, count as u8));
     body_bytes < frame.len()
@@ -137,18 +177,19 @@ fn unpack(
     lowest: u8,
     exceptions: u8,
     deposit: impl Fn(u64, u64) -> u64,
+    levels: &mut Levels,
     frame: &mut [u8],
 ) -> Option<()> {
     if exceptions == STORED {
         return (body.len() == frame.len()).then(|| frame.copy_from_slice(body));
     }
-    let ((groups, rest), mut pairs) = (frame.as_chunks_mut(), [[0; _]; GROUPS]);
+    let (groups, rest) = frame.as_chunks_mut();
     let kept = body.split_off(..groups.len() * KEPT_BYTES)?.as_chunks().0;
     rest.copy_from_slice(body.split_off(..rest.len())?);
     let exceptions = body.split_off(..2 * usize::from(exceptions))?.as_chunks().0;
-    code::decode(body, deposit, &mut pairs[..groups.len()])?;
-    for ((kept, pairs), group) in kept.iter().zip(&pairs).zip(&mut *groups) {
-        group::join(kept, pairs, base(lowest), group);
+    levels.decode(groups.len(), body, deposit)?;
+    for (at, (kept, group)) in kept.iter().zip(&mut *groups).enumerate() {
+        group::join(kept, &levels.get(at), base(lowest), group);
     }
     for exception in exceptions {
         let exception = u16::from_le_bytes(*exception);
@@ -158,6 +199,16 @@ fn unpack(
         set(group, at, number);
     }
     Some(())
+}
+
+#[inline(never)]
+fn take_room() -> Box<(Levels, Scratch)> {
+    #[cold]
+    #[inline(never)]
+    fn new() -> Box<(Levels, Scratch)> {
+        Box::new((Levels::new(), Scratch::new()))
+    }
+    ROOM.take().unwrap_or_else(new)
 }
 
 #[inline(always)]
@@ -176,18 +227,13 @@ fn base(lowest: u8) -> u16 {
 /// The indices below `count` that pass. All are tested first, since a branch for each would often be mispredicted.
 #[inline(always)]
 fn those(count: usize, passes: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
-    let mut bits = (0..count).fold(0, |bits, index| bits | u32::from(passes(index)) << index);
-    std::iter::from_fn(move || {
-        let lowest = (bits != 0).then(|| bits.trailing_zeros() as usize);
-        bits &= bits.wrapping_sub(1);
-        lowest
-    })
+    ones((0..count).fold(0, |bits, index| bits | u32::from(passes(index)) << index).into())
 }
 
-/// Fetches a group of the next frame, whose sampling would defeat the processor's own prefetcher.
+/// Fetches the same part of the next frame, whose sampling would defeat the processor's own prefetcher.
 #[inline(always)]
-fn prefetch(group: *const u8) {
-    for _line in (0..RAW_BYTES / 64).map(|line| group.wrapping_add(64 * line)) {
+pub(crate) fn prefetch(part: &[u8]) {
+    for _line in (0..part.len() / 64).map(|line| part.as_ptr().wrapping_add(FRAME_BYTES + 64 * line)) {
         // SAFETY: Every x86-64 has the instruction, and it never faults.
         #[cfg(target_arch = "x86_64")]
         unsafe {

@@ -184,6 +184,9 @@ pub struct FoundingTail {
     /// How many members own shards at most. Without it, the first shards were made for all the initial hosts.
     #[prost(uint32, optional, tag = "1")]
     pub max_owners: Option<u32>,
+    /// Its drives hold chunks of fp8 packed. Without it, they hold them as they are.
+    #[prost(bool, tag = "2")]
+    pub packs_fp8: bool,
 }
 
 /// The tail of a [`Model`]. Its columns have a row for each of its versions, deleted or not, in the order of their names.

@@ -50,7 +50,7 @@ impl Endpoint {
         cluster: ClusterId,
         security: Option<Security>,
         link_bytes_per_s: Option<NonZeroU64>,
-        packing: Packing,
+        (packing, processors): (Packing, usize),
         rdma: Option<Arc<Rdma>>,
     ) -> Self {
         Self {
@@ -61,7 +61,7 @@ impl Endpoint {
             security,
             outbound: Shaper::new(link_bytes_per_s),
             inbound: Shaper::new(link_bytes_per_s),
-            packing: PackingRule::new(packing, link_bytes_per_s.map(NonZeroU64::get)),
+            packing: PackingRule::new(packing, processors, link_bytes_per_s.map(NonZeroU64::get)),
             rdma,
             sent_bytes: AtomicU64::new(0),
             partition: RwLock::default(),

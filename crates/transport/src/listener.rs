@@ -34,7 +34,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Listener {
     socket: std::net::TcpListener,
     security: Option<Security>,
-    packing: Packing,
+    packing: (Packing, usize),
     rdma: Option<Arc<Rdma>>,
     streams_only: bool,
 }
@@ -60,7 +60,7 @@ impl Listener {
         Ok(Self {
             socket: socket.into(),
             security: None,
-            packing: Packing::default(),
+            packing: (Packing::default(), 1),
             rdma: None,
             streams_only: false,
         })
@@ -71,9 +71,9 @@ impl Listener {
         Self { security, ..self }
     }
 
-    /// Sets when payloads are sent packed.
-    pub fn packing(self, packing: Packing) -> Self {
-        Self { packing, ..self }
+    /// Sets when payloads are sent packed, by a node whose transfers may keep so many `processors` busy.
+    pub fn packing(self, packing: Packing, processors: usize) -> Self {
+        Self { packing: (packing, processors), ..self }
     }
 
     /// With `rdma`, payloads go by it to and from the peers that have it too.

@@ -114,8 +114,8 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub link_rate: Option<String>,
-    /// When to send bf16 numbers packed, which is exact and saves 31%: never, auto or always. `auto` packs
-    /// unless the link is known to be faster than 50 Gbit/s [default: auto]
+    /// When to send bf16 and fp8 numbers packed, which is exact and saves 31% and 13%: never, auto or always.
+    /// `auto` packs unless too few processors are idle to keep up with the link [default: auto]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
     pub packing: Option<String>,

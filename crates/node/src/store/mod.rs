@@ -23,9 +23,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_catalog::Catalog;
+use tensorkeel_catalog::{Catalog, Joined};
 use tensorkeel_core::engine::{FetchLimit, MAX_DISK_KEYS_CHUNKS};
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, ClusterId, Key, Namespace, NodeId};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Namespace, NodeId};
 use tensorkeel_transport::{Transport, Urgency};
 use tokio::time::{Instant, timeout_at};
 
@@ -70,7 +70,7 @@ impl Store {
     /// Starts to serve `memory` and this node's drives to peers.
     pub(crate) fn start(
         config: &Config,
-        cluster: (ClusterId, &Catalog),
+        cluster: (&Joined, &Catalog),
         clock: Clock,
         transport: &Transport,
         directory: Rc<Directory>,

@@ -1,6 +1,7 @@
 //! Packed payloads on a stream. They go in pieces: a length, and then the frames for [`PACKED_PIECE_BYTES`] raw bytes,
 //! or for all that are left. Whoever uses the stream tells the reader which payloads are packed.
 
+use std::cell::RefCell;
 use std::io;
 
 use tensorkeel_packing::{max_packed_bytes, pack, unpack};
@@ -11,6 +12,11 @@ use crate::handshake::invalid_data;
 
 /// The raw bytes in a piece. Both of its forms fit in a core's cache.
 pub const PACKED_PIECE_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// Where a piece is received. Clearing a fresh one would take a twentieth of a fetch's processor time.
+    static PIECE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 impl Stream {
     /// Writes `prefix` as it is, and then `parts` as one packed payload.
@@ -66,9 +72,11 @@ impl Stream {
             if length > raw.len() * max_packed_bytes(1) {
                 return Err(invalid_data("a packed piece is too long"));
             }
-            let mut piece = vec![0; length];
-            read(&mut piece)?;
-            unpack(&piece, raw)?;
+            PIECE.with_borrow_mut(|piece| {
+                piece.resize(piece.len().max(length), 0);
+                read(&mut piece[..length])?;
+                io::Result::Ok(unpack(&piece[..length], raw)?)
+            })?;
         }
         Ok(())
     }

@@ -43,8 +43,8 @@ pub struct Stream {
     pub(super) wire: Arc<Wire>,
     timeout: Duration,
     pub(super) express: bool,
-    /// Whether the link is one to pack for.
-    packs: OnceCell<bool>,
+    /// The rate of its interface, if that reports one.
+    interface_bytes_per_s: OnceCell<Option<u64>>,
     stage: Stage,
     /// Outlasts the greeting only if payloads are encrypted.
     sealed: Option<RefCell<Sealed>>,
@@ -98,7 +98,7 @@ impl Stream {
             wire,
             timeout: Duration::ZERO,
             express: false,
-            packs: OnceCell::new(),
+            interface_bytes_per_s: OnceCell::new(),
             stage,
             sealed,
             admission: None,
@@ -203,7 +203,7 @@ impl Stream {
     /// Whether a payload of these parts should go through [`Self::write_packed`], given the link and a sample of them.
     pub fn should_pack<'a>(&self, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> bool {
         !self.is_direct()
-            && *self.packs.get_or_init(|| self.endpoint.packing.packs_on(&self.wire.socket))
+            && self.endpoint.packing.packs_on(&self.wire.socket, &self.interface_bytes_per_s)
             && tensorkeel_packing::pays(parts)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The string is a frame with the [`Header`], its checksum, and then the blocks. It is padded with zeros and cut into equal parts,
 //! to which [`parity`] adds more. Two writers of one chunk must arrive at the same string, since a reader may mix their
-//! fragments. So whether it is packed depends on its bytes alone, and on no setting.
+//! fragments. So whether it is packed depends on its bytes and on how the cluster was founded, and on no setting.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{BlockInfo, Digest, Key, Version, frame};
 use tensorkeel_memory::Chunk;
-use tensorkeel_packing::{Unpacker, max_packed_bytes, pack, pays};
+use tensorkeel_packing::{Codes, Unpacker, max_packed_bytes};
 use tensorkeel_protocol::disk::{Fragment, Layout};
 
 use super::parity::{self, Recovery};
@@ -32,12 +32,14 @@ struct Header {
 }
 
 /// How the blocks follow the header.
-#[derive(Serialize, Deserialize)]
-enum Encoding {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Encoding {
     /// As they are, one after the other.
     Raw,
-    /// Each as [`pack`] writes it.
-    Packed,
+    /// Each as [`Codes::Bf16`] packs it.
+    Bf16,
+    /// Each as [`Codes::All`] packs it. Only for chunks that would otherwise be raw.
+    Fp8,
 }
 
 /// A chunk that is cut into fragments. Only the parity and packed blocks are copies.
@@ -52,7 +54,7 @@ pub(super) struct Encoded {
 /// The blocks' bytes, read from enough fragments. Nothing is verified here.
 pub(super) enum Decoder {
     Raw(Joined),
-    Packed(Unpacker<Joined>),
+    Packed(Encoding, Unpacker<Joined>),
 }
 
 /// The string, read from enough fragments.
@@ -66,9 +68,9 @@ pub(super) struct Joined {
 
 impl Encoded {
     /// It reads all of the chunk.
-    pub(super) fn new(chunk: Chunk, layout: Layout) -> Self {
-        let packed = packed(&chunk);
-        let header = header(packed.is_some(), chunk.infos());
+    pub(super) fn new(chunk: Chunk, layout: Layout, codes: Codes) -> Self {
+        let (encoding, packed) = packed(&chunk, codes).unzip();
+        let header = header(encoding.unwrap_or(Encoding::Raw), chunk.infos());
         let data = || layout.fragments().filter(|fragment| !fragment.is_parity());
         let block_bytes = packed.as_ref().map_or(chunk.bytes() as usize, Vec::len);
         let fragment_bytes = (header.len() + block_bytes).div_ceil(layout.data());
@@ -113,7 +115,7 @@ impl Decoder {
         let (encoding, blocks) = read_header(&mut joined)?;
         let this = match encoding {
             Encoding::Raw => Self::Raw(joined),
-            Encoding::Packed => Self::Packed(Unpacker::new(joined)),
+            Encoding::Bf16 | Encoding::Fp8 => Self::Packed(encoding, Unpacker::new(joined)),
         };
         Some((blocks, this))
     }
@@ -123,7 +125,7 @@ impl Read for Decoder {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self {
             Self::Raw(joined) => joined.read(buffer),
-            Self::Packed(unpacker) => unpacker.read(buffer),
+            Self::Packed(_, unpacker) => unpacker.read(buffer),
         }
     }
 }
@@ -171,14 +173,24 @@ impl Read for Joined {
     }
 }
 
-/// The chunk's blocks, packed, if that makes them smaller.
-fn packed(chunk: &Chunk) -> Option<Vec<u8>> {
-    if !pays(chunk.blocks()) {
-        return None;
+impl Encoding {
+    fn codes(self) -> Option<Codes> {
+        match self {
+            Self::Raw => None,
+            Self::Bf16 => Some(Codes::Bf16),
+            Self::Fp8 => Some(Codes::All),
+        }
     }
+}
+
+/// The chunk's blocks, packed, if that makes them smaller.
+fn packed(chunk: &Chunk, allowed: Codes) -> Option<(Encoding, Vec<u8>)> {
+    let (encoding, codes) = [(Encoding::Bf16, Codes::Bf16), (Encoding::Fp8, allowed)]
+        .into_iter()
+        .find(|(_, codes)| codes.pays(chunk.blocks()))?;
     let mut packed = Vec::with_capacity(chunk.blocks().map(|block| max_packed_bytes(block.len())).sum());
-    chunk.blocks().for_each(|block| pack(block, &mut packed));
-    (packed.len() < chunk.bytes() as usize).then_some(packed)
+    chunk.blocks().for_each(|block| codes.pack(block, &mut packed));
+    (packed.len() < chunk.bytes() as usize).then_some((encoding, packed))
 }
 
 /// What the header says of the blocks, if all of it is in `start`, which is that of the first fragment.
@@ -186,8 +198,8 @@ pub(super) fn blocks_in(mut start: &[u8]) -> Option<Vec<BlockInfo>> {
     read_header(&mut start).map(|(_, blocks)| blocks)
 }
 
-fn header(is_packed: bool, blocks: Vec<BlockInfo>) -> Vec<u8> {
-    let (mut header, encoding) = (Vec::new(), if is_packed { Encoding::Packed } else { Encoding::Raw });
+fn header(encoding: Encoding, blocks: Vec<BlockInfo>) -> Vec<u8> {
+    let mut header = Vec::new();
     let blocks = blocks.into_iter().map(|BlockInfo { key, len, version }| (key, len, version)).collect();
     frame::encode(&Header { encoding, blocks }, &mut header);
     header.extend(checksum(&header[frame::HEADER_BYTES..]));
@@ -222,13 +234,16 @@ pub(super) fn rebuild(others: Vec<(Fragment, Bytes)>, lost: &[Fragment]) -> Opti
 /// The fragments of `layout`, as a writer would have cut them, from enough fragments of any other.
 pub(super) fn recut(fragments: Vec<(Fragment, Bytes)>, layout: Layout) -> Option<Vec<Vec<u8>>> {
     let (blocks, mut decoder) = Decoder::new(fragments)?;
-    let is_packed = matches!(decoder, Decoder::Packed(_));
+    let encoding = if let Decoder::Packed(encoding, _) = decoder { encoding } else { Encoding::Raw };
     let (lens, mut block) = (Vec::from_iter(blocks.iter().map(|it| u64::from(it.len))), Vec::new());
-    let mut string = header(is_packed, blocks);
+    let mut string = header(encoding, blocks);
     for len in lens {
         block.clear();
         decoder.by_ref().take(len).read_to_end(&mut block).ok().filter(|read| *read as u64 == len)?;
-        if is_packed { pack(&block, &mut string) } else { string.extend(&block) }
+        match encoding.codes() {
+            Some(codes) => codes.pack(&block, &mut string),
+            None => string.extend(&block),
+        }
     }
     let fragment_bytes = string.len().div_ceil(layout.data());
     string.resize(layout.data() * fragment_bytes, 0);
@@ -248,7 +263,9 @@ mod tests {
 
     use super::*;
 
-    /// Blocks of an even length hold bf16 numbers.
+    const FP8_BYTES: u32 = 30_001;
+
+    /// Blocks of an even length hold bf16 numbers, and those of [`FP8_BYTES`] fp8.
     fn chunk(lens: &[u32]) -> Chunk {
         let (namespace, mut draft) =
             (Namespace::new("model").unwrap(), Arena::new(1 << 20).unwrap().reserve(lens).unwrap());
@@ -256,6 +273,8 @@ mod tests {
             block.iter_mut().zip(0..).for_each(|(byte, at)| *byte = (at % 251) as u8 ^ key);
             if block.len().is_multiple_of(2) {
                 block.iter_mut().skip(1).step_by(2).for_each(|byte| *byte = *byte & 0x81 | 0x3c);
+            } else if block.len() == FP8_BYTES as usize {
+                block.iter_mut().for_each(|byte| *byte = *byte & 0x9f | 0x20);
             }
             let version = Version::of(&namespace, &[key], block);
             BlockInfo { key: Key::new(&[key]).unwrap(), len: block.len() as u32, version }
@@ -267,16 +286,30 @@ mod tests {
     #[test]
     fn numbers_take_two_thirds_of_the_room() {
         let layout = "3+1".parse::<Layout>().unwrap();
-        let encoded = Encoded::new(chunk(&[100_000; 3]), layout);
+        let encoded = Encoded::new(chunk(&[100_000; 3]), layout, Codes::All);
         let lens = Vec::from_iter(layout.fragments().map(|it| encoded.parts(it).concat().len()));
         assert!(lens.iter().all(|len| (65_600..66_100).contains(len)), "{lens:?}");
     }
 
     #[test]
+    fn fp8_is_packed_only_where_no_earlier_fragments_could_differ() {
+        let saved = |lens, codes| Encoded::new(chunk(lens), Layout::default(), codes).saved_bytes();
+        assert!(saved(&[FP8_BYTES], Codes::All) > 5000);
+        assert_eq!(saved(&[FP8_BYTES], Codes::Bf16), 0);
+        assert_eq!(saved(&[90_000, FP8_BYTES], Codes::All), saved(&[90_000, FP8_BYTES], Codes::Bf16));
+    }
+
+    #[test]
     fn a_chunk_that_is_cut_anew_has_the_fragments_that_a_writer_would_make() {
-        for lens in [&[1][..], &[70_001, 1, 300], &[70_000, 1, 9001, 30_002]] {
+        for lens in [
+            &[1][..],
+            &[70_001, 1, 300],
+            &[70_000, 1, 9001, 30_002],
+            &[FP8_BYTES, 9000],
+            &[90_000, FP8_BYTES],
+        ] {
             let cut = |layout: Layout| {
-                let encoded = Encoded::new(chunk(lens), layout);
+                let encoded = Encoded::new(chunk(lens), layout, Codes::All);
                 Vec::from_iter(layout.fragments().map(|it| encoded.parts(it).concat()))
             };
             for narrow in ["1+0", "1+1", "2+1", "6+2", "8+4"].map(|it| it.parse::<Layout>().unwrap()) {
@@ -289,12 +322,18 @@ mod tests {
 
     #[test]
     fn a_chunk_is_restored_without_as_many_fragments_as_it_has_parity_and_those_are_rebuilt() {
-        for (lens, layout) in [&[1][..], &[70_001, 1, 300], &[70_000, 1, 9001, 30_002]]
-            .into_iter()
-            .flat_map(|it| ["1+1", "1+2", "3+1", "6+2", "8+4", "12+1", "12+4"].map(|l| (it, l)))
+        for (lens, layout) in [
+            &[1][..],
+            &[70_001, 1, 300],
+            &[70_000, 1, 9001, 30_002],
+            &[FP8_BYTES, 9000],
+            &[90_000, FP8_BYTES],
+        ]
+        .into_iter()
+        .flat_map(|it| ["1+1", "1+2", "3+1", "6+2", "8+4", "12+1", "12+4"].map(|l| (it, l)))
         {
             let (chunk, layout) = (chunk(lens), layout.parse::<Layout>().unwrap());
-            let encoded = Encoded::new(chunk.clone(), layout);
+            let encoded = Encoded::new(chunk.clone(), layout, Codes::All);
             for lost in layout.fragments() {
                 let others = || {
                     let twice = layout.fragments().chain(layout.fragments());

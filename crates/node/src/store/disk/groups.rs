@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::{DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
+use tensorkeel_packing::Codes;
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{
     Condition, Fill, Health, Layout, Planner, Standing, provisional_group, ring_from, stripe_of,
@@ -22,6 +23,8 @@ const NEIGHBOURS: usize = 8;
 pub(super) struct Groups {
     pub(super) me: NodeId,
     pub(super) clock: Clock,
+    /// Those with which every writer of the cluster packs.
+    pub(super) codes: Codes,
     pub(super) health: RefCell<Health>,
     /// Wakes the loops when a record or a member has changed, or a node is back.
     pub(super) changed: watch::Sender<()>,
@@ -44,12 +47,13 @@ impl Groups {
     pub(super) fn new(
         me: NodeId,
         clock: Clock,
+        codes: Codes,
         wanted: Option<Layout>,
         grace: Duration,
         directory: Rc<Directory>,
     ) -> Rc<Self> {
         let (health, (changed, records, named)) = (RefCell::new(Health::new(grace)), Default::default());
-        let this = Rc::new(Self { me, clock, health, changed, wanted, directory, records, named });
+        let this = Rc::new(Self { me, clock, codes, health, changed, wanted, directory, records, named });
         let changed = this.changed.clone();
         this.directory.listen(move |news| {
             if matches!(news, News::Members) {

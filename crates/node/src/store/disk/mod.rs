@@ -39,12 +39,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_catalog::Catalog;
+use tensorkeel_catalog::{Catalog, Joined};
 use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{
-    BlockInfo, ChunkId, ChunkRef, ClusterId, DriveGroup, Namespace, NodeId, SessionId, Slot, Stamp, Stripe,
+    BlockInfo, ChunkId, ChunkRef, DriveGroup, Namespace, NodeId, SessionId, Slot, Stamp, Stripe,
 };
 use tensorkeel_disk::{Drives, Options};
+use tensorkeel_packing::Codes;
 use tensorkeel_protocol::disk::{Claim, Goal, Inventory, Locations, RecordKey, Reference, stripe_of};
 use tensorkeel_transport::Transport;
 use tokio::sync::oneshot;
@@ -105,7 +106,7 @@ pub(crate) struct Disks {
 impl Disks {
     pub(super) fn start(
         config: &Config,
-        (cluster, catalog): (ClusterId, &Catalog),
+        (&Joined { cluster, packs_fp8, .. }, catalog): (&Joined, &Catalog),
         clock: Clock,
         transport: &Transport,
         directory: Rc<Directory>,
@@ -124,8 +125,9 @@ impl Disks {
         });
         let holder = Holder::start(clock, options)?;
         let exchange = Exchange::start(me, holder.clone(), streams);
+        let codes = if packs_fp8 { Codes::All } else { Codes::Bf16 };
         let groups =
-            Groups::new(me, clock, config.cache_stripe, config.upkeep.repair_after, directory.clone());
+            Groups::new(me, clock, codes, config.cache_stripe, config.upkeep.repair_after, directory.clone());
         let placer = Placer::new(exchange.clone(), links.clone(), groups.clone());
         let locator = Locator::start(
             clock,

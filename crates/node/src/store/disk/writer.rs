@@ -323,7 +323,8 @@ impl Writer {
                 .or_else(|| places_for_write(&topology, &group, |it| !self.placer.is_excluded(it)))
         };
         let Some((layout, places)) = choose() else { return Outcome::Unreadable };
-        let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
+        let codes = self.groups.codes;
+        let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout, codes), chunk, reference);
         let chunks = batch.to_vec();
         let Ok(batch) =
             pass_over(batch, move || Arc::new(Vec::from_iter(chunks.into_iter().map(encode)))).await
