@@ -4,7 +4,9 @@
 //! may still be booked for a short while, which is the burst, and which makes up for late wake-ups.
 //! Control messages wait only for each other, but take their time from everybody else. Background
 //! traffic gets only what turns leave unused. It goes at the start of its booking and books little ahead, so a
-//! turn finds only a few pieces in its way.
+//! turn finds only a few pieces in its way. Among turns, long fetches go in the order of their ages: see `line`.
+
+mod line;
 
 use std::num::NonZeroU64;
 use std::thread::sleep;
@@ -96,6 +98,14 @@ impl Shaper {
         sleep_until(end);
     }
 
+    /// As [`Self::pass`], for a turn's long fetch that `began`. Those that began earlier go first.
+    pub fn pass_in_line(&self, bytes: usize, began: Instant) {
+        match &self.wire {
+            Some(wire) if bytes > CRUMB_BYTES => line::pass(wire, bytes, began),
+            _ => self.pass(bytes, Urgency::Turn, false),
+        }
+    }
+
     /// Charges control bytes that have moved. Returns when more may move, if not at once.
     pub fn charge(&self, bytes: usize) -> Option<Instant> {
         let mut wire = self.wire.as_ref()?.lock();
@@ -127,6 +137,7 @@ struct Wire {
     turn_bytes: u64,
     /// Background bytes that are waiting to book.
     queued_bytes: usize,
+    line: line::Line,
 }
 
 enum Booking {
@@ -148,6 +159,7 @@ impl Wire {
             holds: 0,
             turn_bytes: 0,
             queued_bytes: 0,
+            line: line::Line::default(),
         }
     }
 
@@ -212,7 +224,11 @@ impl Wire {
     }
 
     fn extend(&self, until: Instant, now: Instant, bytes: usize) -> Instant {
-        until.max(now - self.credit) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64)
+        until.max(now - self.credit) + self.time_of(bytes)
+    }
+
+    fn time_of(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64)
     }
 }
 

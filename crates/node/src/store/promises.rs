@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::FetchLimit;
@@ -40,6 +40,8 @@ struct Pending {
     urgency: Urgency,
     /// The first urgent fetch that asked for it, and the size that it gave.
     fetch: Option<(FetchId, u64)>,
+    /// When the first long one began.
+    began: Option<Instant>,
     peers_may_have: bool,
     disks: DiskRead,
 }
@@ -99,6 +101,7 @@ impl Promises {
             namespace: namespace.clone(),
             urgency,
             fetch: None,
+            began: None,
             peers_may_have: true,
             disks: DiskRead::RuledOut,
         });
@@ -114,6 +117,19 @@ impl Promises {
             self.backlog.borrow_mut().add(self.clock.now(), fetch, chunk.bytes.into());
         }
         pending.promise.arrival(purpose.is_turn())
+    }
+
+    /// A turn has just asked for `chunks`, which will take its link for a long time.
+    pub(super) fn note_long_fetch(&self, chunks: impl Iterator<Item = ChunkId>) {
+        let (mut all, now) = (self.pending.borrow_mut(), Instant::now());
+        for chunk in chunks {
+            all.entry(chunk).and_modify(|pending| pending.began = pending.began.or(Some(now)));
+        }
+    }
+
+    /// When the oldest long fetch of `chunks` began. `None` unless each is in one.
+    pub(super) fn began(&self, chunks: impl Iterator<Item = ChunkId>) -> Option<Instant> {
+        chunks.filter_map(|chunk| Some(self.pending.borrow().get(&chunk)?.began)).min()?
     }
 
     /// Whether a chunk is on its way.

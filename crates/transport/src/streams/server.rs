@@ -84,6 +84,7 @@ impl Served {
     fn serve_while_busy(&self, stream: &mut Stream) -> io::Result<()> {
         loop {
             (self.handler)(self.peer, stream)?;
+            stream.set_began(None);
             // Once threads are scarce, those that only wait must not keep out those with work.
             let scarce = self.threads.available_permits() < MAX_SERVING_THREADS / 2;
             if !stream.becomes_readable(if scarce { Duration::ZERO } else { LINGER })? {

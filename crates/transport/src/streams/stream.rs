@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tensorkeel_core::{NodeId, frame};
-use tensorkeel_shaper::CRUMB_BYTES;
+use tensorkeel_shaper::{CRUMB_BYTES, Shaper};
 
 use super::Service;
 use super::framed::Framed;
@@ -42,7 +42,9 @@ pub struct Stream {
     service: Service,
     pub(super) wire: Arc<Wire>,
     timeout: Duration,
-    pub(super) express: bool,
+    express: bool,
+    /// That of the long fetch which it serves.
+    began: Option<Instant>,
     /// The rate of its interface, if that reports one.
     interface_bytes_per_s: OnceCell<Option<u64>>,
     stage: Stage,
@@ -98,6 +100,7 @@ impl Stream {
             wire,
             timeout: Duration::ZERO,
             express: false,
+            began: None,
             interface_bytes_per_s: OnceCell::new(),
             stage,
             sealed,
@@ -200,6 +203,23 @@ impl Stream {
         self.express = express;
     }
 
+    /// Says that what follows belongs to a turn's long fetch that began then, or to none. Older ones go first.
+    pub fn set_began(&mut self, began: Option<Instant>) {
+        self.began = began;
+    }
+
+    /// The same, by the age that a peer has given.
+    pub fn set_age(&mut self, age: Option<Duration>) {
+        self.began = age.and_then(|age| Instant::now().checked_sub(age));
+    }
+
+    pub(super) fn pass(&self, shaper: &Shaper, bytes: usize, urgency: Urgency) {
+        match (urgency, self.began) {
+            (Urgency::Turn, Some(began)) => shaper.pass_in_line(bytes, began),
+            _ => shaper.pass(bytes, urgency, self.express),
+        }
+    }
+
     /// Whether a payload of these parts should go through [`Self::write_packed`], given the link and a sample of them.
     pub fn should_pack<'a>(&self, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> bool {
         !self.is_direct()
@@ -237,7 +257,7 @@ impl Stream {
         }
         self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         let count = outcome?;
-        self.endpoint.inbound.pass(count, urgency, self.express);
+        self.pass(&self.endpoint.inbound, count, urgency);
         Ok(count)
     }
 
@@ -311,7 +331,7 @@ impl Stream {
         urgency: Urgency,
         mut write: impl FnMut(&TcpStream, usize) -> io::Result<usize>,
     ) -> io::Result<()> {
-        self.endpoint.outbound.pass(len, urgency, self.express);
+        self.pass(&self.endpoint.outbound, len, urgency);
         while len > 0 {
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
             let count = self.transfer(|socket| write(socket, len))?;
@@ -399,7 +419,7 @@ impl Stream {
         }
         self.set_timeout(DEFAULT_TIMEOUT).ok()?;
         let wire = Arc::into_inner(self.wire).filter(|wire| !wire.cancelled.load(Ordering::Relaxed))?;
-        Some(Self { wire: Arc::new(wire), express: false, ..self })
+        Some(Self { wire: Arc::new(wire), express: false, began: None, ..self })
     }
 
     /// Repeats `read` until the timeout is up. A firewall may forget one connection while all the others work, so

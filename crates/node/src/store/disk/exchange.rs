@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use tensorkeel_core::{NodeId, frame};
 use tensorkeel_disk::Contents;
@@ -50,6 +51,17 @@ impl Exchange {
         fragments: Vec<FragmentId>,
         urgency: Urgency,
     ) -> impl Future<Output = io::Result<Fragments>> + use<> {
+        self.read_in_line(from, fragments, urgency, None)
+    }
+
+    /// The same, for a long fetch that `began`.
+    pub(super) fn read_in_line(
+        &self,
+        from: NodeId,
+        fragments: Vec<FragmentId>,
+        urgency: Urgency,
+        began: Option<Instant>,
+    ) -> impl Future<Output = io::Result<Fragments>> + use<> {
         self.spawn(move |this, handle| {
             if from == this.me {
                 return Ok(fragments
@@ -57,7 +69,13 @@ impl Exchange {
                     .map(|id| this.holder.read(id, urgency).map(boxed))
                     .collect());
             }
-            this.ask(from, fragments.len(), &Request::Read(fragments, urgency), urgency, handle)
+            this.ask(
+                from,
+                fragments.len(),
+                &Request::Read(fragments, urgency, began.map(|it| it.elapsed())),
+                urgency,
+                handle,
+            )
         })
     }
 
@@ -142,6 +160,9 @@ impl Exchange {
     ) -> io::Result<Fragments> {
         let mut stream = handle.attach(self.streams.connect(from, Service::Fragments)?)?;
         stream.send(request, Urgency::Turn)?;
+        if let Request::Read(.., age) = request {
+            stream.set_age(*age);
+        }
         let receive = |_| {
             let len = stream.receive::<u32>(urgency)?;
             let bytes = receive_bytes(&mut stream, len.into(), urgency)?;
@@ -156,7 +177,8 @@ impl Exchange {
 /// Answers one request.
 fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
     match stream.receive(Urgency::Turn)? {
-        Request::Read(fragments, urgency) if fragments.len() <= MAX_ITEMS => {
+        Request::Read(fragments, urgency, age) if fragments.len() <= MAX_ITEMS => {
+            stream.set_age(age);
             fragments.into_iter().try_for_each(|id| send_fragment(stream, holder.read(id, urgency), urgency))
         }
         Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => fragments

@@ -122,7 +122,8 @@ impl Reader {
     }
 
     fn pull(self: &Rc<Self>, id: PullId, holder: NodeId, fragments: Vec<FragmentId>, urgency: Urgency) {
-        let (this, read) = (self.clone(), self.exchange.read(holder, fragments, urgency));
+        let began = self.promises.began(fragments.iter().map(|it| it.chunk));
+        let (this, read) = (self.clone(), self.exchange.read_in_line(holder, fragments, urgency, began));
         let task = spawn_local(async move {
             let pulled = read.await;
             this.pulls.borrow_mut().remove(&id);

@@ -61,7 +61,8 @@ pub(super) enum Touch {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     /// The reply is, for each, its length as a `u32` in a frame and then its bytes. Zero means that it is lacking.
-    Read(Vec<FragmentId>, Urgency),
+    /// A long fetch gives its age.
+    Read(Vec<FragmentId>, Urgency, Option<Duration>),
     /// The same for no more than so many first bytes of each, which the holder has not checked.
     ReadStarts(Vec<FragmentId>, u32),
     /// Their bytes follow. The reply is a [`Receipt`].

@@ -139,6 +139,10 @@ impl Fetcher {
             });
             absent
         });
+        let bytes = wants.iter().map(|want| u64::from(want.chunk.bytes)).sum();
+        if purpose.urgency() == Urgency::Turn && self.plan.borrow().limits().is_long(bytes) {
+            self.promises.note_long_fetch(wants.iter().map(|want| want.chunk.id));
+        }
         if !wants.is_empty() {
             self.plan.borrow_mut().want(Instant::now(), namespace, wants, purpose.urgency());
             self.act();
@@ -326,9 +330,10 @@ impl Fetcher {
         }
         self.forwarding.begun(&batch);
         let (streams, this) = (self.streams.clone(), self.clone());
+        let began = self.promises.began(batch.iter().map(|incoming| incoming.id));
         let guard = handle.cancel_on_drop();
         let (done, moving) = oneshot::channel();
-        let job = move || drop(done.send(transfer::run(&streams, source, batch, urgency, &handle)));
+        let job = move || drop(done.send(transfer::run(&streams, source, batch, (urgency, began), &handle)));
         if is_wide {
             self.workers.run(job)
         } else {

@@ -54,7 +54,7 @@ pub(super) fn send_chunks(
     receiver: NodeId,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let Pull { chunks, urgency } = stream.receive(Urgency::Turn)?;
+    let Pull { chunks, urgency, age } = stream.receive(Urgency::Turn)?;
     if chunks.len() > MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
@@ -70,6 +70,7 @@ pub(super) fn send_chunks(
     };
     let lengths: Lengths = chunks.iter().zip(&arriving).map(length).collect::<io::Result<_>>()?;
     stream.send(&lengths, urgency)?;
+    stream.set_age(age);
 
     let ([file, _], mut raw) = (arena.descriptors(), Vec::new());
     for ((chunk, partial), length) in chunks.iter().zip(arriving).zip(lengths) {

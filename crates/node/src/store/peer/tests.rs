@@ -330,8 +330,11 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
                     .inspect_err(|error| ended.send(error.kind()).unwrap())
             });
             let (streams, to) = (here.transport.streams.clone(), source.member.id);
-            let pull =
-                wire::Pull { chunks: source.held.iter().map(Chunk::id).collect(), urgency: Urgency::Turn };
+            let pull = wire::Pull {
+                chunks: source.held.iter().map(Chunk::id).collect(),
+                urgency: Urgency::Turn,
+                age: None,
+            };
             let ask = move || {
                 let mut stream = streams.connect(to, Service::Chunks).unwrap();
                 stream.send(&pull, Urgency::Turn).unwrap();

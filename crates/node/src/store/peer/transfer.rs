@@ -1,6 +1,7 @@
 //! Moves chunks from one stream into their drafts, on a blocking thread, and verifies them on the way.
 
 use std::io;
+use std::time::Instant;
 
 use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_transport::{PACKED_PIECE_BYTES, Service, Streams, Urgency};
@@ -16,17 +17,22 @@ pub(super) fn run(
     streams: &Streams,
     source: NodeId,
     batch: Vec<IncomingChunk>,
-    urgency: Urgency,
+    (urgency, began): (Urgency, Option<Instant>),
     handle: &TransferHandle,
 ) -> (Vec<(ChunkId, Outcome)>, Option<Failure>) {
     let mut outcomes = Vec::with_capacity(batch.len());
     let pull = || {
         let mut stream = handle.attach(streams.connect(source, Service::Chunks)?)?;
         stream.send(
-            &Pull { chunks: batch.iter().map(|incoming| incoming.id).collect(), urgency },
+            &Pull {
+                chunks: batch.iter().map(|incoming| incoming.id).collect(),
+                urgency,
+                age: began.map(|it| it.elapsed()),
+            },
             Urgency::Turn,
         )?;
         let lengths: Lengths = stream.receive(urgency)?;
+        stream.set_began(began);
         let expected = |(len, incoming): (&Length, &IncomingChunk)| {
             len.bytes == 0 || len.bytes as usize == incoming.bytes()
         };

@@ -1,5 +1,7 @@
 //! What fetchers say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{BlockInfo, ChunkId, NodeId};
@@ -68,6 +70,8 @@ pub(super) struct Description {
 pub(super) struct Pull {
     pub(super) chunks: Vec<ChunkId>,
     pub(super) urgency: Urgency,
+    /// That of its fetch, if that is a long one.
+    pub(super) age: Option<Duration>,
 }
 
 /// What follows for each chunk of a pull.

@@ -125,7 +125,7 @@ impl Framed {
                 rdma.worked(peer, connection.path);
                 rdma.received_bytes.fetch_add(count as u64, Relaxed);
                 self.connection = Some(connection);
-                stream.endpoint.inbound.pass(count, urgency, stream.express);
+                stream.pass(&stream.endpoint.inbound, count, urgency);
                 return Ok(count);
             }
             Err(Some(Broken { reason: None, .. })) => return Ok(0),

@@ -97,7 +97,11 @@ impl Plan {
         if self.chunks.is_empty() {
             self.forwarders.clear();
         }
-        self.schedule.add(wants.iter().map(|want| want.chunk.id).collect(), bytes, urgency);
+        // A sibling that wants the same chunks takes no lanes of its own.
+        let is_new = |want: &Want| self.chunks.get(&want.chunk.id).is_none_or(|it| urgency < it.urgency);
+        if !self.limits().is_long(bytes) || wants.iter().any(is_new) {
+            self.schedule.add(wants.iter().map(|want| want.chunk.id).collect(), bytes, urgency);
+        }
         for Want { chunk, sources } in wants {
             let new = || Wanted::new(chunk, namespace.clone(), urgency, question);
             let wanted = self.chunks.entry(chunk.id).or_insert_with(new);

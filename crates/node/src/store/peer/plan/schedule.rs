@@ -3,6 +3,7 @@
 //! Short turns go first. Long ones are served in the order in which they came, because they make the tail, and sharing
 //! a link would finish them all late. A turn may open one lane beyond the limit, so that a slow source holds up only its
 //! own fetch. On a link of known rate, a long turn does so only once those before it should have finished.
+//! There the first two long turns each have all the lanes. The link gives the second only what the first leaves.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::store::peer::wire::{MAX_CHUNKS, MAX_INLINE_BYTES, Question};
 /// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
 const MAX_TRANSFERS: usize = 64;
 const MAX_LANES: usize = 32;
+const LONG_TURNS: usize = 2;
 const BACKGROUND_LANES: usize = 2;
 /// What one lane can be trusted to carry on a busy machine.
 const LANE_BYTES_PER_S: u64 = 600_000_000;
@@ -71,6 +73,7 @@ struct Transfer {
     fetch: u64,
     source: NodeId,
     urgency: Urgency,
+    is_long: bool,
     chunks: Vec<ChunkId>,
 }
 
@@ -107,6 +110,10 @@ impl Limits {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64)
     }
 
+    pub(in crate::store::peer) fn is_long(&self, bytes: u64) -> bool {
+        self.wire_time(bytes) > SHORT_TIME
+    }
+
     /// How long one lane takes to bring a full chunk.
     pub(super) fn hop_time(&self) -> Duration {
         let bytes = MAX_CHUNK_BYTES as u64;
@@ -118,7 +125,7 @@ impl Limits {
         // A smaller fetch leaves its source's link idle for much of the time, so a chain would only add its hops.
         let fills_a_chain = bytes >= (2 * self.filling_lanes * MAX_CHUNK_BYTES) as u64;
         // On a slow link, though, a hop takes less than one more copy of any long fetch.
-        let is_long = self.is_rate_known && self.wire_time(bytes) > SHORT_TIME;
+        let is_long = self.is_rate_known && self.is_long(bytes);
         match urgency {
             _ if bytes <= self.inline_bytes => Question::Inline,
             Urgency::Turn if fills_a_chain || is_long => Question::Join,
@@ -137,7 +144,7 @@ impl Schedule {
     }
 
     pub(super) fn add(&mut self, chunks: VecDeque<ChunkId>, bytes: u64, urgency: Urgency) {
-        let is_long = urgency == Urgency::Background || self.limits.wire_time(bytes) > SHORT_TIME;
+        let is_long = urgency == Urgency::Background || self.limits.is_long(bytes);
         let place =
             self.fetches.partition_point(|fetch| (fetch.urgency, fetch.is_long) <= (urgency, is_long));
         let bytes_before = self.fetches[..place].iter().map(|fetch| fetch.unstarted_bytes).sum();
@@ -193,9 +200,16 @@ impl Schedule {
         // Some more wait in the worker pool's queue, so that its threads go on without waiting for this one.
         let queued = if self.fetches.iter().any(|it| it.is_wide) { self.limits.lanes / 3 } else { 0 };
         let lanes = self.limits.lanes + queued;
+        let long_turns = self.fetches.iter().filter(|it| it.is_long && it.unstarted_bytes > 0);
         match fetch.urgency {
+            Urgency::Turn
+                if self.limits.is_rate_known && long_turns.take(LONG_TURNS).any(|it| it.id == fetch.id) =>
+            {
+                live().filter(|it| it.fetch == fetch.id).count() < lanes
+            }
             Urgency::Turn => {
-                busy(Urgency::Turn) < lanes
+                let competes = |it: &&Transfer| fetch.is_long || !it.is_long || !self.limits.is_rate_known;
+                live().filter(|it| it.urgency == Urgency::Turn).filter(competes).count() < lanes
                     || (fetch.yields_for.is_zero() && live().all(|it| it.fetch != fetch.id))
             }
             Urgency::Background if busy(Urgency::Turn) > 0 => busy(Urgency::Background) == 0,
@@ -245,7 +259,10 @@ impl Schedule {
         }
         fetch.unstarted_bytes = fetch.unstarted_bytes.saturating_sub(bytes);
         let chunks = order.chunks.iter().map(|(chunk, ..)| *chunk).collect();
-        self.transfers.insert(order.id, Transfer { fetch: fetch.id, source, urgency: fetch.urgency, chunks });
+        self.transfers.insert(
+            order.id,
+            Transfer { fetch: fetch.id, source, urgency: fetch.urgency, is_long: fetch.is_long, chunks },
+        );
         order
     }
 }
