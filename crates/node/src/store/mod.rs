@@ -84,6 +84,7 @@ impl Store {
         let possessions = Possessions::start(transport.links.clone(), memory.clone(), fetcher.clone());
         let disks =
             Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
+        fetcher.use_own_fragments(disks.own_fragments());
         Ok(Rc::new(Self { memory, fetcher, manifests, possessions, disks, promises }))
     }
 

@@ -80,6 +80,10 @@ impl Encoded {
         this
     }
 
+    pub(super) fn fragment_bytes(&self) -> usize {
+        self.fragment_bytes
+    }
+
     /// How much smaller packing has made the chunk.
     pub(super) fn saved_bytes(&self) -> u64 {
         self.packed.as_ref().map_or(0, |packed| u64::from(self.chunk.bytes()) - packed.len() as u64)

@@ -22,6 +22,7 @@ mod listings;
 mod locator;
 mod manifests;
 mod marks;
+mod own;
 mod parity;
 mod placer;
 mod planning;
@@ -59,6 +60,7 @@ use self::groups::Groups;
 use self::holder::Holder;
 use self::locator::{Locator, Scope};
 use self::marks::Marks;
+pub(super) use self::own::{Complement, Held, OwnFragment, OwnFragments};
 use self::placer::Placer;
 use self::planning::Planning;
 use self::reader::Reader;
@@ -177,6 +179,10 @@ impl Disks {
             spawn_local(this.clone().run_upkeep());
         }
         Ok(this)
+    }
+
+    pub(super) fn own_fragments(&self) -> OwnFragments {
+        OwnFragments::new(self.holder.clone(), self.groups.codes)
     }
 
     /// The stripe for chunks of `bytes` in all that are about to be appended after one of `last`, if they are to be written.

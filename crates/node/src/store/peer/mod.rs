@@ -53,6 +53,7 @@ use self::referrals::Referrals;
 use self::wire::{Description, Message, Question};
 use self::worker_pool::WorkerPool;
 use super::blocking::spawn_blocking;
+use super::disk::{OwnFragment, OwnFragments};
 use super::incoming::{IncomingChunk, Outcome};
 use super::promises::Promises;
 use super::transfer_handle::TransferHandle;
@@ -72,6 +73,7 @@ pub struct Fetcher {
     promises: Rc<Promises>,
     transfers: RefCell<HashMap<TransferId, Arc<TransferHandle>>>,
     is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
+    own: OnceCell<OwnFragments>,
     ticking: Cell<bool>,
     fetched_bytes: Cell<u64>,
 }
@@ -108,6 +110,7 @@ impl Fetcher {
             plan: RefCell::new(Plan::new(limits)),
             transfers: RefCell::default(),
             is_deposed: OnceCell::new(),
+            own: OnceCell::new(),
             ticking: Cell::new(false),
             fetched_bytes: Cell::new(0),
         });
@@ -165,6 +168,11 @@ impl Fetcher {
     /// Tells it how to know that the cluster has replaced a node, so that it need not find that out again.
     pub fn recognise_deposed(&self, is_deposed: impl Fn(NodeId) -> bool + 'static) {
         self.is_deposed.get_or_init(|| Box::new(is_deposed));
+    }
+
+    /// Lets long fetches leave out what is on this node's drives.
+    pub(super) fn use_own_fragments(&self, own: OwnFragments) {
+        self.own.get_or_init(|| own);
     }
 
     /// What it has been asked for. The disk tier takes over what the peers lack.
@@ -313,7 +321,7 @@ impl Fetcher {
     }
 
     /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
-    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, chunks }: Order) {
+    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, may_use_drives, chunks }: Order) {
         let (handle, mut batch) = (Arc::new(TransferHandle::default()), Vec::with_capacity(chunks.len()));
         self.transfers.borrow_mut().insert(id, handle.clone());
         for (chunk, namespace, blocks) in chunks {
@@ -324,16 +332,21 @@ impl Fetcher {
                 None => self.settle(chunk, Err(FetchError::Full)),
             }
         }
+        // Before the drives are read, so that the pulls of the nodes behind this one are ready.
+        if !handle.is_cancelled() {
+            self.forwarding.begun(&batch);
+        }
+        let own = if may_use_drives { self.read_own(&batch).await.unwrap_or_default() } else { Vec::new() };
         if batch.is_empty() || handle.is_cancelled() {
             self.transfers.borrow_mut().remove(&id);
             return self.plan.borrow_mut().ended(Instant::now(), id, None);
         }
-        self.forwarding.begun(&batch);
         let (streams, this) = (self.streams.clone(), self.clone());
         let began = self.promises.began(batch.iter().map(|incoming| incoming.id));
         let guard = handle.cancel_on_drop();
         let (done, moving) = oneshot::channel();
-        let job = move || drop(done.send(transfer::run(&streams, source, batch, (urgency, began), &handle)));
+        let job =
+            move || drop(done.send(transfer::run(&streams, source, batch, own, (urgency, began), &handle)));
         if is_wide {
             self.workers.run(job)
         } else {
@@ -350,6 +363,14 @@ impl Fetcher {
             this.plan.borrow_mut().ended(Instant::now(), id, failure);
             this.act();
         });
+    }
+
+    /// Drives that take longer than a round of all lanes would hold up the end of a fetch.
+    async fn read_own(&self, batch: &[IncomingChunk]) -> Option<Vec<Option<OwnFragment>>> {
+        let (limits, bytes) =
+            (self.plan.borrow().limits(), batch.iter().map(IncomingChunk::bytes).sum::<usize>());
+        let within = limits.wire_time((limits.lanes * bytes) as u64).max(TICK);
+        self.own.get()?.read(batch.iter().map(|incoming| incoming.id).collect(), within).await
     }
 
     async fn tick_while_busy(self: Rc<Self>) {

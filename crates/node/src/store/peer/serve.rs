@@ -1,6 +1,7 @@
 //! A source's side of a fetch. It looks chunks up by exact id, and holds them while they are sent.
 
 use std::io;
+use std::iter::repeat;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,11 +10,14 @@ use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_transport::{PACKED_PIECE_BYTES, Stream, Urgency};
 
 use super::forwarding::Offers;
-use super::wire::{Description, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
+use super::wire::{Description, Form, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
+use crate::store::disk::Complement;
 use crate::store::partial::Partial;
 
 /// A reply with bytes goes in parts of this many chunks, so that neither end holds all of it both encoded and decoded.
 const PART_CHUNKS: usize = 16;
+/// Cutting a chunk copies it, so a pull of more than this gets the rest whole.
+const MAX_CUT_BYTES: u32 = 16 << 20;
 const SAMPLE_BYTES: usize = 64 << 10;
 
 /// Describes `chunks`, `with_bytes` for as many of them as fit in a reply. Each part is a message.
@@ -54,37 +58,42 @@ pub(super) fn send_chunks(
     receiver: NodeId,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let Pull { chunks, urgency, age } = stream.receive(Urgency::Turn)?;
+    let Pull { chunks, urgency, age, held } = stream.receive(Urgency::Turn)?;
     if chunks.len() > MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
     // In this order, a chunk that is sealed meanwhile is found one way or the other.
     let arriving = Vec::from_iter(chunks.iter().map(|&id| offers.made_to(receiver, id)));
     let chunks = Arc::new(Vec::from_iter(chunks.into_iter().map(|id| arena.get(id))));
-    let length = |both: (&Option<Chunk>, &Option<Arc<Partial>>)| match both {
-        (Some(chunk), _) => {
-            Ok(Length { bytes: chunk.bytes(), is_packed: stream.should_pack(chunk.blocks()) })
-        }
-        (None, Some(partial)) => length_of_arriving(stream, partial),
-        (None, None) => Ok(Length::default()),
+    let (held, mut room) = (held.into_iter().chain(repeat(None)), MAX_CUT_BYTES);
+    let complement = |(chunk, held): (&Option<Chunk>, Option<_>)| {
+        let (chunk, held) = chunk.as_ref().zip(held)?;
+        room = room.checked_sub(chunk.bytes())?;
+        Complement::new(chunk, held)
     };
-    let lengths: Lengths = chunks.iter().zip(&arriving).map(length).collect::<io::Result<_>>()?;
+    let complements = Vec::from_iter(chunks.iter().zip(held).map(complement));
+    let length = |index: usize| match (&chunks[index], &arriving[index], &complements[index]) {
+        (Some(chunk), _, Some(_)) => Ok(Length { bytes: chunk.bytes(), form: Form::Complement }),
+        (Some(chunk), ..) => Ok(Length { bytes: chunk.bytes(), form: form_of(stream, chunk.blocks()) }),
+        (None, Some(partial), _) => length_of_arriving(stream, partial),
+        (None, None, _) => Ok(Length::default()),
+    };
+    let lengths: Lengths = (0..chunks.len()).map(length).collect::<io::Result<_>>()?;
     stream.send(&lengths, urgency)?;
     stream.set_age(age);
 
     let ([file, _], mut raw) = (arena.descriptors(), Vec::new());
-    for ((chunk, partial), length) in chunks.iter().zip(arriving).zip(lengths) {
-        match (chunk, partial) {
-            (Some(chunk), _) if !length.is_packed => raw.extend(placed_blocks(chunk)),
-            (Some(chunk), _) => {
-                stream.write_mapped(file, &std::mem::take(&mut raw), chunks.clone(), urgency)?;
-                stream.write_packed(&[], chunk.blocks(), urgency)?;
-            }
-            (None, Some(partial)) => {
-                stream.write_mapped(file, &std::mem::take(&mut raw), chunks.clone(), urgency)?;
-                send_arriving(stream, &partial, length.is_packed, urgency)?;
-            }
-            (None, None) => {}
+    for (index, Length { form, .. }) in lengths.into_iter().enumerate() {
+        if let (Some(chunk), Form::Raw) = (&chunks[index], form) {
+            raw.extend(placed_blocks(chunk));
+            continue;
+        }
+        stream.write_mapped(file, &std::mem::take(&mut raw), chunks.clone(), urgency)?;
+        match (&chunks[index], &arriving[index], &complements[index]) {
+            (.., Some(complement)) => stream.write_all_vectored(complement.parts(), urgency)?,
+            (Some(chunk), ..) => stream.write_packed(&[], chunk.blocks(), urgency)?,
+            (None, Some(partial), _) => send_arriving(stream, partial, form == Form::Packed, urgency)?,
+            (None, None, _) => {}
         }
     }
     stream.write_mapped(file, &raw, chunks.clone(), urgency)?;
@@ -92,11 +101,15 @@ pub(super) fn send_chunks(
     stream.receive(Urgency::Turn).map(|Receipt| ())
 }
 
+fn form_of<'a>(stream: &Stream, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> Form {
+    if stream.should_pack(parts) { Form::Packed } else { Form::Raw }
+}
+
 /// Waits for the chunk's first bytes, which decide whether it is packed.
 fn length_of_arriving(stream: &Stream, partial: &Partial) -> io::Result<Length> {
     let mut sample = vec![0; partial.bytes().min(SAMPLE_BYTES)];
     partial.read(0, &mut sample)?;
-    Ok(Length { bytes: partial.bytes() as u32, is_packed: stream.should_pack([&sample[..]]) })
+    Ok(Length { bytes: partial.bytes() as u32, form: form_of(stream, [&sample[..]]) })
 }
 
 /// Sends a chunk piece by piece as it arrives here. The pieces are copied, since its draft may be freed at any time.

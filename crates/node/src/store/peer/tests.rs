@@ -334,6 +334,7 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
                 chunks: source.held.iter().map(Chunk::id).collect(),
                 urgency: Urgency::Turn,
                 age: None,
+                held: Vec::new(),
             };
             let ask = move || {
                 let mut stream = streams.connect(to, Service::Chunks).unwrap();

@@ -1,6 +1,7 @@
 //! Moves chunks from one stream into their drafts, on a blocking thread, and verifies them on the way.
 
-use std::io;
+use std::io::{self, Read};
+use std::iter::repeat_with;
 use std::time::Instant;
 
 use tensorkeel_core::{ChunkId, NodeId};
@@ -8,29 +9,28 @@ use tensorkeel_transport::{PACKED_PIECE_BYTES, Service, Streams, Urgency};
 use tracing::debug;
 
 use super::plan::Failure;
-use super::wire::{Length, Lengths, Pull, Receipt};
+use super::wire::{Form, Length, Lengths, Pull, Receipt};
+use crate::store::disk::OwnFragment;
 use crate::store::incoming::{Buffer, IncomingChunk, Outcome};
 use crate::store::transfer_handle::TransferHandle;
 
-/// Pulls `batch` from `source`. Chunks that a failure cut off have no outcome.
+/// Pulls `batch` from `source`, but for its `own` fragments. Chunks that a failure cut off have no outcome.
 pub(super) fn run(
     streams: &Streams,
     source: NodeId,
     batch: Vec<IncomingChunk>,
+    own: Vec<Option<OwnFragment>>,
     (urgency, began): (Urgency, Option<Instant>),
     handle: &TransferHandle,
 ) -> (Vec<(ChunkId, Outcome)>, Option<Failure>) {
     let mut outcomes = Vec::with_capacity(batch.len());
     let pull = || {
         let mut stream = handle.attach(streams.connect(source, Service::Chunks)?)?;
-        stream.send(
-            &Pull {
-                chunks: batch.iter().map(|incoming| incoming.id).collect(),
-                urgency,
-                age: began.map(|it| it.elapsed()),
-            },
-            Urgency::Turn,
-        )?;
+        // RDMA needs no processor, and fragments do.
+        let own = if stream.is_direct() { Vec::new() } else { own };
+        let chunks = batch.iter().map(|incoming| incoming.id).collect();
+        let held = own.iter().map(|own| own.as_ref().map(|it| it.held)).collect();
+        stream.send(&Pull { chunks, urgency, age: began.map(|it| it.elapsed()), held }, Urgency::Turn)?;
         let lengths: Lengths = stream.receive(urgency)?;
         stream.set_began(began);
         let expected = |(len, incoming): (&Length, &IncomingChunk)| {
@@ -52,12 +52,23 @@ pub(super) fn run(
             }
             Ok(())
         };
-        for (incoming, len) in batch.into_iter().zip(lengths) {
-            let (id, read) = (incoming.id, |gap: &mut [u8]| read(gap, len.is_packed));
-            let outcome = match len {
-                Length { bytes: 0, .. } => Outcome::Lacking,
-                Length { is_packed: false, .. } if is_direct => incoming.fill_in_place(read)?,
-                Length { .. } => incoming.fill(&mut buffer, read)?,
+        let own = own.into_iter().chain(repeat_with(|| None));
+        for ((incoming, Length { bytes, form }), own) in batch.into_iter().zip(lengths).zip(own) {
+            let (id, mut read) = (incoming.id, |gap: &mut [u8]| read(gap, form == Form::Packed));
+            let outcome = match form {
+                _ if bytes == 0 => Outcome::Lacking,
+                Form::Raw if is_direct => incoming.fill_in_place(read)?,
+                Form::Raw | Form::Packed => incoming.fill(&mut buffer, read)?,
+                Form::Complement => {
+                    let own = own.ok_or_else(misfit)?;
+                    let mut complement = vec![0; own.lacking_bytes()];
+                    read(&mut complement)?;
+                    let mut blocks = own.join(complement.into()).ok_or_else(misfit)?;
+                    match incoming.fill(&mut buffer, |gap| blocks.read_exact(gap))? {
+                        Outcome::Corrupt => return Err(misfit()),
+                        outcome => outcome,
+                    }
+                }
             };
             outcomes.push((id, outcome));
         }
@@ -70,4 +81,9 @@ pub(super) fn run(
         if error.kind() == io::ErrorKind::ConnectionRefused { Failure::Gone } else { Failure::Broken }
     });
     (outcomes, failure)
+}
+
+/// Either end may be at fault, so the transfer counts as broken. The next one takes the chunk whole.
+fn misfit() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the source's fragments do not go with this node's")
 }

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{BlockInfo, ChunkId, NodeId};
 use tensorkeel_transport::Urgency;
 
+use crate::store::disk::Held;
+
 /// The most payload in one reply on a control link. The control thread copies and hashes it.
 pub(super) const MAX_INLINE_BYTES: u64 = 256 << 10;
 /// The most chunks that one question or one pull names.
@@ -72,6 +74,8 @@ pub(super) struct Pull {
     pub(super) urgency: Urgency,
     /// That of its fetch, if that is a long one.
     pub(super) age: Option<Duration>,
+    /// For each of the first chunks, the fragment that the receiver has of it.
+    pub(super) held: Vec<Option<Held>>,
 }
 
 /// What follows for each chunk of a pull.
@@ -81,7 +85,17 @@ pub(super) type Lengths = Vec<Length>;
 pub(super) struct Length {
     /// Before any packing. It is zero if the source lacks the chunk.
     pub(super) bytes: u32,
-    pub(super) is_packed: bool,
+    pub(super) form: Form,
+}
+
+/// How a chunk is sent.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Form {
+    #[default]
+    Raw,
+    Packed,
+    /// As the fragments that go with the receiver's.
+    Complement,
 }
 
 /// All the bytes of a pull have been read.

@@ -63,6 +63,8 @@ pub(super) struct Order {
     pub(super) urgency: Urgency,
     /// Its fetch is large enough to keep every lane busy for a while.
     pub(super) is_wide: bool,
+    /// It is worth reading this node's own fragments of the chunks, so that the source can leave those out.
+    pub(super) may_use_drives: bool,
     pub(super) chunks: Vec<(ChunkId, Namespace, Arc<[BlockInfo]>)>,
 }
 

@@ -24,7 +24,7 @@ const LONG_TURNS: usize = 2;
 const BACKGROUND_LANES: usize = 2;
 /// What one lane can be trusted to carry on a busy machine.
 const LANE_BYTES_PER_S: u64 = 600_000_000;
-const MIN_CAPPED_LANES: usize = 3;
+const MIN_CAPPED_LANES: usize = 4;
 /// What a link of unknown rate is taken to carry: 10 Gbit/s.
 const ASSUMED_BYTES_PER_S: u64 = 1_250_000_000;
 /// A transfer takes chunks until it has a size in this range: large while much is left, then small.
@@ -239,6 +239,11 @@ impl Schedule {
             source,
             urgency: fetch.urgency,
             is_wide: fetch.is_wide,
+            // Without a known rate, the link may well be faster than the processors.
+            may_use_drives: self.limits.is_rate_known
+                && fetch.is_long
+                && fetch.urgency == Urgency::Turn
+                && self.limits.lanes >= MIN_CAPPED_LANES,
             chunks: Vec::new(),
         };
         let mut bytes = 0;
@@ -250,6 +255,7 @@ impl Schedule {
                 && wanted.suppliers(sources).any(|supplier| supplier == source)
             {
                 order.chunks.push((*chunk, wanted.namespace.clone(), blocks.clone()));
+                order.may_use_drives &= wanted.is_plain_at(source);
                 wanted.transfer = Some(order.id);
                 bytes += u64::from(wanted.chunk.bytes);
             }

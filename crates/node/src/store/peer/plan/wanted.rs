@@ -185,6 +185,11 @@ impl Wanted {
         self.forwarders().any(|forwarder| forwarder == id)
     }
 
+    /// Whether `source` has all of it already, and has broken no stream under it.
+    pub(super) fn is_plain_at(&self, source: NodeId) -> bool {
+        self.candidates.iter().any(|it| it.id == source && it.role == Role::Source && it.breaks == 0)
+    }
+
     pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.standing(&[Standing::Holds])
     }
