@@ -73,6 +73,24 @@ impl IncomingChunk {
     pub(super) fn fill(
         self,
         Buffer(buffer): &mut Buffer,
+        read: impl FnMut(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Outcome> {
+        self.fill_through(buffer, read)
+    }
+
+    /// The same, in the steps in which a forwarder sends.
+    pub(super) fn fill_in_steps(
+        self,
+        Buffer(buffer): &mut Buffer,
+        read: impl FnMut(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Outcome> {
+        let step_bytes = self.partial.step_bytes();
+        self.fill_through(&mut buffer[..step_bytes], read)
+    }
+
+    fn fill_through(
+        self,
+        buffer: &mut [u8],
         mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<Outcome> {
         let (mut unread, mut buffered, mut intact) = (self.bytes(), 0..0, true);

@@ -6,6 +6,9 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use tensorkeel_core::{BlockInfo, Namespace};
 use tensorkeel_memory::{Chunk, Draft};
+use tensorkeel_transport::PACKED_PIECE_BYTES;
+
+const MIN_STEP_BYTES: usize = 32 << 10;
 
 /// Its filler must end with [`Self::seal`] or [`Self::abandon`], because readers wait for that.
 pub(super) struct Partial {
@@ -28,6 +31,11 @@ impl Partial {
 
     pub(super) fn bytes(&self) -> usize {
         self.blocks.iter().map(|block| block.len as usize).sum()
+    }
+
+    /// How much a forwarder passes on at a time. Each hop of a chain takes that long, and cannot take less than a block.
+    pub(super) fn step_bytes(&self) -> usize {
+        (self.bytes() / self.blocks.len()).next_power_of_two().clamp(MIN_STEP_BYTES, PACKED_PIECE_BYTES)
     }
 
     /// Lends `write` the place of one block. It must not block, since readers wait meanwhile.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_memory::{Arena, Chunk};
-use tensorkeel_transport::{PACKED_PIECE_BYTES, Stream, Urgency};
+use tensorkeel_transport::{Stream, Urgency};
 
 use super::forwarding::Offers;
 use super::wire::{Description, Form, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
@@ -18,7 +18,6 @@ use crate::store::partial::Partial;
 const PART_CHUNKS: usize = 16;
 /// Cutting a chunk copies it, so a pull of more than this gets the rest whole.
 const MAX_CUT_BYTES: u32 = 16 << 20;
-const SAMPLE_BYTES: usize = 64 << 10;
 
 /// Describes `chunks`, `with_bytes` for as many of them as fit in a reply. Each part is a message.
 pub(super) fn describe(
@@ -72,10 +71,15 @@ pub(super) fn send_chunks(
         Complement::new(chunk, held)
     };
     let complements = Vec::from_iter(chunks.iter().zip(held).map(complement));
+    // The first decides for all. Waiting for the others would make each hop of a chain as long as a transfer.
+    let first = chunks.iter().zip(&arriving).find_map(|(chunk, it)| it.as_ref().filter(|_| chunk.is_none()));
+    let is_packed = first.map_or(Ok(false), |partial| should_pack_arriving(stream, partial))?;
     let length = |index: usize| match (&chunks[index], &arriving[index], &complements[index]) {
         (Some(chunk), _, Some(_)) => Ok(Length { bytes: chunk.bytes(), form: Form::Complement }),
         (Some(chunk), ..) => Ok(Length { bytes: chunk.bytes(), form: form_of(stream, chunk.blocks()) }),
-        (None, Some(partial), _) => length_of_arriving(stream, partial),
+        (None, Some(partial), _) => {
+            Ok(Length { bytes: partial.bytes() as u32, form: Form::Arriving { is_packed } })
+        }
         (None, None, _) => Ok(Length::default()),
     };
     let lengths: Lengths = (0..chunks.len()).map(length).collect::<io::Result<_>>()?;
@@ -92,7 +96,7 @@ pub(super) fn send_chunks(
         match (&chunks[index], &arriving[index], &complements[index]) {
             (.., Some(complement)) => stream.write_all_vectored(complement.parts(), urgency)?,
             (Some(chunk), ..) => stream.write_packed(&[], chunk.blocks(), urgency)?,
-            (None, Some(partial), _) => send_arriving(stream, partial, form == Form::Packed, urgency)?,
+            (None, Some(partial), _) => send_arriving(stream, partial, is_packed, urgency)?,
             (None, None, _) => {}
         }
     }
@@ -105,11 +109,10 @@ fn form_of<'a>(stream: &Stream, parts: impl IntoIterator<Item = &'a [u8], IntoIt
     if stream.should_pack(parts) { Form::Packed } else { Form::Raw }
 }
 
-/// Waits for the chunk's first bytes, which decide whether it is packed.
-fn length_of_arriving(stream: &Stream, partial: &Partial) -> io::Result<Length> {
-    let mut sample = vec![0; partial.bytes().min(SAMPLE_BYTES)];
-    partial.read(0, &mut sample)?;
-    Ok(Length { bytes: partial.bytes() as u32, form: form_of(stream, [&sample[..]]) })
+/// Waits for the chunk's first bytes.
+fn should_pack_arriving(stream: &Stream, partial: &Partial) -> io::Result<bool> {
+    let mut sample = vec![0; partial.bytes().min(partial.step_bytes())];
+    partial.read(0, &mut sample).map(|()| stream.should_pack([&sample[..]]))
 }
 
 /// Sends a chunk piece by piece as it arrives here. The pieces are copied, since its draft may be freed at any time.
@@ -119,8 +122,8 @@ fn send_arriving(
     is_packed: bool,
     urgency: Urgency,
 ) -> io::Result<()> {
-    let (bytes, mut piece) = (partial.bytes(), vec![0; PACKED_PIECE_BYTES]);
-    for offset in (0..bytes).step_by(PACKED_PIECE_BYTES) {
+    let (bytes, mut piece) = (partial.bytes(), vec![0; partial.step_bytes()]);
+    for offset in (0..bytes).step_by(partial.step_bytes()) {
         piece.truncate(bytes - offset);
         partial.read(offset, &mut piece)?;
         if is_packed {

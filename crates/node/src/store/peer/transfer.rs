@@ -54,11 +54,16 @@ pub(super) fn run(
         };
         let own = own.into_iter().chain(repeat_with(|| None));
         for ((incoming, Length { bytes, form }), own) in batch.into_iter().zip(lengths).zip(own) {
-            let (id, mut read) = (incoming.id, |gap: &mut [u8]| read(gap, form == Form::Packed));
+            let (id, mut read) = (incoming.id, |gap: &mut [u8]| {
+                read(gap, matches!(form, Form::Packed | Form::Arriving { is_packed: true }))
+            });
             let outcome = match form {
                 _ if bytes == 0 => Outcome::Lacking,
-                Form::Raw if is_direct => incoming.fill_in_place(read)?,
+                Form::Raw | Form::Arriving { is_packed: false } if is_direct => {
+                    incoming.fill_in_place(read)?
+                }
                 Form::Raw | Form::Packed => incoming.fill(&mut buffer, read)?,
+                Form::Arriving { .. } => incoming.fill_in_steps(&mut buffer, read)?,
                 Form::Complement => {
                     let own = own.ok_or_else(misfit)?;
                     let mut complement = vec![0; own.lacking_bytes()];

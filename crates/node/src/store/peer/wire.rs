@@ -94,6 +94,10 @@ pub(super) enum Form {
     #[default]
     Raw,
     Packed,
+    /// In small steps, as it arrives at a forwarder.
+    Arriving {
+        is_packed: bool,
+    },
     /// As the fragments that go with the receiver's.
     Complement,
 }
