@@ -119,11 +119,12 @@ impl Promises {
         pending.promise.arrival(purpose.is_turn())
     }
 
-    /// A turn has just asked for `chunks`, which will take its link for a long time.
-    pub(super) fn note_long_fetch(&self, chunks: impl Iterator<Item = ChunkId>) {
-        let (mut all, now) = (self.pending.borrow_mut(), Instant::now());
+    /// `chunks` belong to a long fetch of a turn, which `began` then.
+    pub(super) fn note_long_fetch(&self, chunks: impl IntoIterator<Item = ChunkId>, began: Instant) {
+        let mut all = self.pending.borrow_mut();
         for chunk in chunks {
-            all.entry(chunk).and_modify(|pending| pending.began = pending.began.or(Some(now)));
+            all.entry(chunk)
+                .and_modify(|pending| pending.began = Some(pending.began.unwrap_or(began).min(began)));
         }
     }
 

@@ -144,7 +144,7 @@ impl Fetcher {
         });
         let bytes = wants.iter().map(|want| u64::from(want.chunk.bytes)).sum();
         if purpose.urgency() == Urgency::Turn && self.plan.borrow().limits().is_long(bytes) {
-            self.promises.note_long_fetch(wants.iter().map(|want| want.chunk.id));
+            self.promises.note_long_fetch(wants.iter().map(|want| want.chunk.id), Instant::now());
         }
         if !wants.is_empty() {
             self.plan.borrow_mut().want(Instant::now(), namespace, wants, purpose.urgency());
@@ -242,7 +242,9 @@ impl Fetcher {
 
     fn take_description(&self, from: NodeId, Description { chunk, blocks, bytes, referral }: Description) {
         if let Some(referral) = referral.filter(|it| it.to != self.links.id()) {
-            self.plan.borrow_mut().referred(Instant::now(), from, chunk, referral);
+            let now = Instant::now();
+            self.plan.borrow_mut().referred(now, from, chunk, referral);
+            self.promises.note_long_fetch([chunk], now.checked_sub(referral.age).unwrap_or(now));
         }
         if bytes.is_empty() {
             return self.plan.borrow_mut().described(from, chunk, blocks);

@@ -14,6 +14,8 @@ use super::wire::{Description, Referral};
 
 /// What a receiver is allowed besides the time that its bytes spend on the link.
 const SLACK: Duration = Duration::from_millis(20);
+/// The chain of a popular prompt may never end, and must not pass every other fetch for that.
+const MAX_AGE: Duration = Duration::from_secs(1);
 
 /// The chains that may still be receiving.
 #[derive(Default)]
@@ -23,6 +25,7 @@ struct Chain {
     receivers: SmallVec<[NodeId; 1]>,
     /// When the last of them should have the chunk. After that the source is free again, and serves it itself.
     until: Instant,
+    began: Instant,
 }
 
 impl Referrals {
@@ -32,9 +35,12 @@ impl Referrals {
         let bytes = chunks.iter().flat_map(|it| &it.blocks).map(|block| u64::from(block.len)).sum();
         let until = now + limits.wire_time(bytes) + SLACK;
         for description in chunks.iter_mut().filter(|it| !it.blocks.is_empty()) {
-            let chain =
-                self.0.entry(description.chunk).or_insert(Chain { receivers: SmallVec::new(), until });
-            description.referral = chain.join(asker, until);
+            let chain = self.0.entry(description.chunk).or_insert(Chain {
+                receivers: SmallVec::new(),
+                until,
+                began: now,
+            });
+            description.referral = chain.join(now, asker, until);
         }
     }
 
@@ -45,13 +51,14 @@ impl Referrals {
 }
 
 impl Chain {
-    fn join(&mut self, asker: NodeId, until: Instant) -> Option<Referral> {
+    fn join(&mut self, now: Instant, asker: NodeId, until: Instant) -> Option<Referral> {
         // One that asks again may have others waiting for it, so it is served.
         if self.receivers.contains(&asker) {
             return None;
         }
         let hops = self.receivers.len().try_into().unwrap_or(u16::MAX);
-        let referral = self.receivers.last().map(|&to| Referral { to, hops });
+        let age = (now - self.began).min(MAX_AGE);
+        let referral = self.receivers.last().map(|&to| Referral { to, hops, age });
         self.receivers.push(asker);
         self.until = self.until.max(until);
         referral

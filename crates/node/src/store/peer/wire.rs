@@ -53,6 +53,8 @@ pub(super) struct Referral {
     pub(super) to: NodeId,
     /// How many links the chunk crosses to get there.
     pub(super) hops: u16,
+    /// That of the chain. All its members take it for their own, since one that yields holds up all behind it.
+    pub(super) age: Duration,
 }
 
 /// What a source has of one chunk.
