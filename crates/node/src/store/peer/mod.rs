@@ -245,6 +245,9 @@ impl Fetcher {
             let now = Instant::now();
             self.plan.borrow_mut().referred(now, from, chunk, referral);
             self.promises.note_long_fetch([chunk], now.checked_sub(referral.age).unwrap_or(now));
+            if blocks.is_empty() {
+                return;
+            }
         }
         if bytes.is_empty() {
             return self.plan.borrow_mut().described(from, chunk, blocks);

@@ -41,6 +41,10 @@ impl Referrals {
                 began: now,
             });
             description.referral = chain.join(now, asker, until);
+            // Its forwarder describes the chunk. Doing so for every member would take the link from the chain's head.
+            if description.referral.is_some() {
+                description.blocks = Vec::new();
+            }
         }
     }
 

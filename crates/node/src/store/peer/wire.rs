@@ -61,7 +61,7 @@ pub(super) struct Referral {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Description {
     pub(super) chunk: ChunkId,
-    /// Empty if it lacks the chunk.
+    /// Empty if it lacks the chunk, or gives a referral.
     pub(super) blocks: Vec<BlockInfo>,
     /// All the blocks' bytes, or none.
     pub(super) bytes: Bytes,

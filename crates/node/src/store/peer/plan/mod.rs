@@ -140,12 +140,17 @@ impl Plan {
         }
     }
 
-    /// `source` is about to describe `chunk`, and would rather that another node sent it.
+    /// `source` has `chunk`, and would rather that another node described and sent it.
     pub(super) fn referred(&mut self, now: Instant, source: NodeId, chunk: ChunkId, referral: Referral) {
-        if !self.sources.is_shunned(now, referral.to) {
+        let is_followed = !self.sources.is_shunned(now, referral.to);
+        if is_followed {
             self.forwarders.expect(referral.to, referral.hops, self.limits().hop_time());
-            self.change(chunk, |wanted| wanted.refer(source, referral.to));
         }
+        self.change(chunk, |wanted| {
+            if wanted.spare(source) && is_followed {
+                wanted.refer(source, referral.to);
+            }
+        });
     }
 
     /// Whether `chunk` is to come from `node` once that has it.

@@ -118,19 +118,27 @@ fn a_small_turn_starts_at_once_and_then_goes_first() {
 }
 
 #[test]
-fn a_long_turn_leaves_the_link_to_an_earlier_one_for_as_long_as_that_should_take() {
+fn two_long_turns_have_lanes_and_a_third_waits_for_as_long_as_those_should_take() {
     // A chunk takes one tick.
     let limits = Limits::new(LANES, Some(100 * (4 << 20)));
     let mut story = Story { plan: Plan::new(limits), ..Story::new() };
-    let first = story.want(0..23, &[A], Urgency::Turn);
-    let started = story.starts(&[A]);
-    let second = story.want(100..110, &[B], Urgency::Turn);
+    let [first, second] = [0..13, 50..60].map(|names| story.want(names, &[A], Urgency::Turn));
+    let third = story.want(100..110, &[B], Urgency::Turn);
+    let started = story.starts(&[A, B]);
+    assert_eq!(chunks_of(&started), [&first[..LANES], &second[..LANES]].concat());
     story.complete(&started[0]);
-    assert_eq!(chunks_of(&story.starts(&[A, B])), first[3..4]);
+    assert_eq!(chunks_of(&story.starts(&[A, B])), [first[LANES]]);
 
-    assert_eq!(story.wait(19, &[A, B]), []);
+    assert_eq!(story.wait(22, &[A, B]), []);
     let [Action::Start(order)] = &story.wait(2, &[A, B])[..] else { panic!("it has no lane of its own") };
-    assert_eq!(order.chunks[0].0, second[0]);
+    assert_eq!(order.chunks[0].0, third[0]);
+}
+
+#[test]
+fn siblings_that_want_the_same_chunks_take_the_lanes_of_one() {
+    let mut story = Story { plan: Plan::new(Limits::new(LANES, Some(100 << 20))), ..Story::new() };
+    let [chunks, _] = [(); 2].map(|()| story.want(0..20, &[A], Urgency::Turn));
+    assert_eq!(chunks_of(&story.starts(&[A])), chunks[..LANES]);
 }
 
 #[test]

@@ -33,6 +33,7 @@ struct Candidate {
     standing: Standing,
     role: Role,
     breaks: u8,
+    has_referred: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +52,8 @@ enum Standing {
     Unasked,
     Asked,
     Holds,
+    /// It has answered with a referral, and is asked again if that leads nowhere.
+    Spared,
     /// It gave the right versions, with other keys or lengths than the holders. Only bytes show who is right.
     Differs,
 }
@@ -79,6 +82,7 @@ impl Wanted {
                 standing: Standing::Unasked,
                 role: Role::Source,
                 breaks: 0,
+                has_referred: false,
             });
         }
     }
@@ -94,6 +98,15 @@ impl Wanted {
             candidate.standing = if agrees { Standing::Holds } else { Standing::Differs };
             self.blocks.get_or_insert_with(|| blocks.into());
         }
+    }
+
+    /// `source` has answered with a referral. Returns whether that answer was awaited.
+    pub(super) fn spare(&mut self, source: NodeId) -> bool {
+        let Some(it) = self.candidate(source).filter(|it| it.standing == Standing::Asked) else {
+            return false;
+        };
+        (it.standing, it.has_referred) = (Standing::Spared, true);
+        true
     }
 
     /// `source` would rather that `forwarder` sent it.
@@ -142,15 +155,20 @@ impl Wanted {
         let start_over = self.holders().next().is_none() && self.blocks.take().is_some();
         let needed = if self.question == Question::Inline { 1 } else { MAX_STRIPES };
         let mut in_play = self.awaited().filter(|&id| !sources.is_suspect(id)).count();
+        let forwarders: SmallVec<[_; 2]> = self.forwarders().filter(|&id| !sources.is_suspect(id)).collect();
         for candidate in &mut self.candidates {
-            if start_over && candidate.standing == Standing::Differs {
+            let is_relieved = matches!(candidate.role, Role::Referrer(to) if forwarders.contains(&to));
+            if start_over && candidate.standing == Standing::Differs
+                || !is_relieved && candidate.standing == Standing::Spared
+            {
                 candidate.standing = Standing::Unasked;
             }
             let forwards = candidate.role == Role::Forwarder;
             if (forwards || in_play < needed) && candidate.standing == Standing::Unasked {
                 candidate.standing = Standing::Asked;
                 in_play += usize::from(!sources.is_suspect(candidate.id));
-                ask(candidate.id, if forwards { Question::Forward } else { self.question });
+                let question = if candidate.has_referred { Question::Pull } else { self.question };
+                ask(candidate.id, if forwards { Question::Forward } else { question });
             }
         }
     }
@@ -171,7 +189,11 @@ impl Wanted {
         let is_chosen = move |candidate: &&Candidate| match candidate.role {
             Role::Source | Role::Forwarder => true,
             Role::Referrer(to) => sources.is_suspect(to) || !self.is_forwarded_by(to),
-            Role::Straggler => holding().all(|it| it.role == Role::Straggler),
+            Role::Straggler => answering()
+                .filter(|it| {
+                    it.standing == Standing::Holds || it.has_referred && it.standing == Standing::Asked
+                })
+                .all(|it| it.role == Role::Straggler),
         };
         holding().filter(is_chosen).map(|it| it.id)
     }
@@ -196,7 +218,7 @@ impl Wanted {
 
     /// The sources on which it may depend.
     pub(super) fn awaited(&self) -> impl Iterator<Item = NodeId> {
-        self.standing(&[Standing::Asked, Standing::Holds])
+        self.standing(&[Standing::Asked, Standing::Holds, Standing::Spared])
     }
 
     fn standing(&self, among: &'static [Standing]) -> impl Iterator<Item = NodeId> {

@@ -11,7 +11,6 @@ fn referred(sources: &[NodeId]) -> (Story, Vec<ChunkId>) {
     for &chunk in &chunks {
         story.plan.referred(story.now, A, chunk, Referral { to: B, hops: 1, age: std::time::Duration::ZERO });
     }
-    story.describe(A, &chunks);
     let question = Action::Ask { source: B, chunks: chunks.clone(), question: Question::Forward };
     assert_eq!(story.act(&[]), [question]);
     (story, chunks)
@@ -67,14 +66,14 @@ fn a_forwarder_whose_own_transfer_failed_is_asked_again() {
 fn the_source_takes_over_from_a_forwarder_that_is_gone_silent_or_without_the_chunk() {
     let (mut story, _) = referred(&[A]);
     story.plan.link_down(story.now, B, Down::Refused);
-    assert_eq!(sources_of(&story.act(&[])), [A; 3]);
+    assert_eq!(sources_of(&story.act(&[A])), [A; 4]);
 
     let (mut story, _) = referred(&[A]);
-    assert_eq!(sources_of(&story.wait(SUSPECT_TICKS, &[A])), [A; 3]);
+    assert_eq!(sources_of(&story.wait(SUSPECT_TICKS, &[A])), [A; 4]);
 
     let (mut story, chunks) = referred(&[A]);
     story.plan.described(B, chunks[2], Vec::new());
-    assert_eq!(chunks_of(&story.starts(&[])), [chunks[2]]);
+    assert_eq!(chunks_of(&story.starts(&[A])), [chunks[2]]);
 }
 
 #[test]
@@ -83,7 +82,7 @@ fn a_slow_forwarder_is_passed_over_but_remains_the_last_resort() {
     story.describe(B, &chunks[..1]);
     let slow = story.starts(&[]).remove(0);
     let actions = story.wait(40, &[A, B]);
-    assert_eq!((&actions[0], sources_of(&actions)), (&Action::Cancel(slow.id), vec![A; 3]));
+    assert_eq!((&actions[0], sources_of(&actions)), (&Action::Cancel(slow.id), vec![A; 4]));
 
     story.plan.link_down(story.now, A, Down::Refused);
     let actions = story.act(&[]);
@@ -95,8 +94,17 @@ fn a_slow_forwarder_is_passed_over_but_remains_the_last_resort() {
 fn holders_that_refer_to_each_other_are_not_both_spared() {
     let (mut story, chunks) = referred(&[A, B]);
     story.plan.referred(story.now, B, chunks[0], Referral { to: A, hops: 1, age: std::time::Duration::ZERO });
-    story.describe(B, &chunks[..1]);
-    assert_eq!(chunks_of(&story.starts(&[])), chunks[..1]);
+    assert_eq!(chunks_of(&story.starts(&[B])), chunks[..1]);
+}
+
+#[test]
+fn a_source_is_asked_again_without_a_chain_if_its_referral_leads_nowhere() {
+    let (mut story, chunks) = referred(&[A]);
+    story.plan.link_down(story.now, B, Down::Refused);
+    let [Action::Ask { source: A, chunks: asked, question: Question::Pull }] = &story.act(&[])[..] else {
+        panic!()
+    };
+    assert_eq!(asked.len(), chunks.len());
 }
 
 #[test]
