@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{FairMutex, Mutex};
 use serde::{Deserialize, Serialize};
 
+pub use self::line::Began;
+
 const BURST_TIME: Duration = Duration::from_millis(1);
 const MIN_BURST_BYTES: u64 = 64 << 10;
 const MAX_PIECE_BYTES: u64 = 256 << 10;
@@ -99,7 +101,7 @@ impl Shaper {
     }
 
     /// As [`Self::pass`], for a turn's long fetch that `began`. Those that began earlier go first.
-    pub fn pass_in_line(&self, bytes: usize, began: Instant) {
+    pub fn pass_in_line(&self, bytes: usize, began: Began) {
         match &self.wire {
             Some(wire) if bytes > CRUMB_BYTES => line::pass(wire, bytes, began),
             _ => self.pass(bytes, Urgency::Turn, false),

@@ -5,28 +5,40 @@
 
 use std::collections::BTreeMap;
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 
 use crate::{Booking, Urgency, Wire, sleep_until};
 
-/// Ages cross the network, so those of one fetch's streams differ a little.
-const SAME_AGE: Duration = Duration::from_millis(3);
 /// Those that wait get one piece in so many between them, so that none is taken for dead.
 const TRICKLE: u32 = 32;
+
+/// When a fetch began, by its receiver's wall clock. So every link puts two fetches in the same order.
+///
+/// A host whose clock is wrong always goes first or last, which costs only time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Began(u64);
+
+impl Began {
+    /// That of a fetch of this age.
+    pub fn ago(age: Duration) -> Self {
+        Self(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(age).as_micros() as u64)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Line {
     /// When the oldest fetch under way began, and until when it counts as under way.
-    leader: Option<(Instant, Instant)>,
+    leader: Option<(Began, Instant)>,
     /// By when their fetches began, and then by their tickets. Only the first watches the wire.
-    waiting: BTreeMap<(Instant, u64), Thread>,
+    waiting: BTreeMap<(Began, u64), Thread>,
     last_ticket: u64,
 }
 
 /// Blocks until `bytes` of the fetch that `began` may go.
-pub(crate) fn pass(wire: &Mutex<Wire>, bytes: usize, began: Instant) {
+pub(crate) fn pass(wire: &Mutex<Wire>, bytes: usize, began: Began) {
     let mut wire = wire.lock();
     wire.line.last_ticket += 1;
     let place = (began, wire.line.last_ticket);
@@ -52,13 +64,13 @@ impl Wire {
         &mut self,
         now: Instant,
         bytes: usize,
-        began: Instant,
+        began: Began,
         is_first: bool,
         overdue: Instant,
     ) -> Booking {
         let oldest =
             self.line.leader.filter(|(_, until)| now < *until).map_or(began, |(it, _)| it.min(began));
-        if began <= oldest + SAME_AGE {
+        if began == oldest {
             let booking = self.book(now, bytes, Urgency::Turn);
             self.line.leader = Some((oldest, self.turns_until));
             return booking;
@@ -92,7 +104,7 @@ mod tests {
                 return shares;
             }
             let fetch = usize::from(lane == 0);
-            let began = start + Duration::from_millis(10 * fetch as u64);
+            let began = Began(fetch as u64);
             wakes[lane] = match wire.book_in_line(now, piece, began, true, overdue) {
                 Booking::RetryAt(time) => time + LATE,
                 Booking::Ends(end) => {
@@ -120,12 +132,10 @@ mod tests {
 
     #[test]
     fn threads_of_many_ages_all_pass_and_leave_the_line_empty() {
-        let (start, wire) = (Instant::now(), &Mutex::new(Wire::new(RATE, Instant::now())));
+        let wire = &Mutex::new(Wire::new(RATE, Instant::now()));
         thread::scope(|scope| {
             for age in 0..12 {
-                scope.spawn(move || {
-                    (0..20).for_each(|_| pass(wire, 32 << 10, start + age / 2 * 2 * SAME_AGE))
-                });
+                scope.spawn(move || (0..20).for_each(|_| pass(wire, 32 << 10, Began(age / 2))));
             }
         });
         let wire = wire.lock();

@@ -26,6 +26,6 @@ pub use listener::{Listener, Transport};
 pub use packing::Packing;
 pub use rdma::{Rdma, RdmaFigures};
 pub use streams::{Canceller, PACKED_PIECE_BYTES, Service, Stream, Streams};
-pub use tensorkeel_shaper::Urgency;
+pub use tensorkeel_shaper::{Began, Urgency};
 pub use tls::{Payloads, Security};
 pub use workers::Workers;

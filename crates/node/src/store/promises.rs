@@ -6,14 +6,14 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::FetchLimit;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::shedding::{Absent, Backlog, FetchId};
-use tensorkeel_transport::Urgency;
+use tensorkeel_transport::{Began, Urgency};
 use tokio::sync::Notify;
 
 use super::arrival::{Arrival, FetchError, Promise};
@@ -41,7 +41,7 @@ struct Pending {
     /// The first urgent fetch that asked for it, and the size that it gave.
     fetch: Option<(FetchId, u64)>,
     /// When the first long one began.
-    began: Option<Instant>,
+    began: Option<Began>,
     peers_may_have: bool,
     disks: DiskRead,
 }
@@ -120,7 +120,7 @@ impl Promises {
     }
 
     /// `chunks` belong to a long fetch of a turn, which `began` then.
-    pub(super) fn note_long_fetch(&self, chunks: impl IntoIterator<Item = ChunkId>, began: Instant) {
+    pub(super) fn note_long_fetch(&self, chunks: impl IntoIterator<Item = ChunkId>, began: Began) {
         let mut all = self.pending.borrow_mut();
         for chunk in chunks {
             all.entry(chunk)
@@ -129,7 +129,7 @@ impl Promises {
     }
 
     /// When the oldest long fetch of `chunks` began. `None` unless each is in one.
-    pub(super) fn began(&self, chunks: impl Iterator<Item = ChunkId>) -> Option<Instant> {
+    pub(super) fn began(&self, chunks: impl Iterator<Item = ChunkId>) -> Option<Began> {
         chunks.filter_map(|chunk| Some(self.pending.borrow().get(&chunk)?.began)).min()?
     }
 

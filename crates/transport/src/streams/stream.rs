@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tensorkeel_core::{NodeId, frame};
-use tensorkeel_shaper::{CRUMB_BYTES, Shaper};
+use tensorkeel_shaper::{Began, CRUMB_BYTES, Shaper};
 
 use super::Service;
 use super::framed::Framed;
@@ -44,7 +44,7 @@ pub struct Stream {
     timeout: Duration,
     express: bool,
     /// That of the long fetch which it serves.
-    began: Option<Instant>,
+    began: Option<Began>,
     /// The rate of its interface, if that reports one.
     interface_bytes_per_s: OnceCell<Option<u64>>,
     stage: Stage,
@@ -204,13 +204,8 @@ impl Stream {
     }
 
     /// Says that what follows belongs to a turn's long fetch that began then, or to none. Older ones go first.
-    pub fn set_began(&mut self, began: Option<Instant>) {
+    pub fn set_began(&mut self, began: Option<Began>) {
         self.began = began;
-    }
-
-    /// The same, by the age that a peer has given.
-    pub fn set_age(&mut self, age: Option<Duration>) {
-        self.began = age.and_then(|age| Instant::now().checked_sub(age));
     }
 
     pub(super) fn pass(&self, shaper: &Shaper, bytes: usize, urgency: Urgency) {

@@ -4,12 +4,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
 
 use tensorkeel_core::{NodeId, frame};
 use tensorkeel_disk::Contents;
 use tensorkeel_protocol::disk::FragmentId;
-use tensorkeel_transport::{Service, Stream, Streams, Urgency};
+use tensorkeel_transport::{Began, Service, Stream, Streams, Urgency};
 
 use super::encoding::Bytes;
 use super::holder::Holder;
@@ -60,7 +59,7 @@ impl Exchange {
         from: NodeId,
         fragments: Vec<FragmentId>,
         urgency: Urgency,
-        began: Option<Instant>,
+        began: Option<Began>,
     ) -> impl Future<Output = io::Result<Fragments>> + use<> {
         self.spawn(move |this, handle| {
             if from == this.me {
@@ -69,13 +68,7 @@ impl Exchange {
                     .map(|id| this.holder.read(id, urgency).map(boxed))
                     .collect());
             }
-            this.ask(
-                from,
-                fragments.len(),
-                &Request::Read(fragments, urgency, began.map(|it| it.elapsed())),
-                urgency,
-                handle,
-            )
+            this.ask(from, fragments.len(), &Request::Read(fragments, urgency, began), urgency, handle)
         })
     }
 
@@ -160,8 +153,8 @@ impl Exchange {
     ) -> io::Result<Fragments> {
         let mut stream = handle.attach(self.streams.connect(from, Service::Fragments)?)?;
         stream.send(request, Urgency::Turn)?;
-        if let Request::Read(.., age) = request {
-            stream.set_age(*age);
+        if let Request::Read(.., began) = request {
+            stream.set_began(*began);
         }
         let receive = |_| {
             let len = stream.receive::<u32>(urgency)?;
@@ -177,8 +170,8 @@ impl Exchange {
 /// Answers one request.
 fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
     match stream.receive(Urgency::Turn)? {
-        Request::Read(fragments, urgency, age) if fragments.len() <= MAX_ITEMS => {
-            stream.set_age(age);
+        Request::Read(fragments, urgency, began) if fragments.len() <= MAX_ITEMS => {
+            stream.set_began(began);
             fragments.into_iter().try_for_each(|id| send_fragment(stream, holder.read(id, urgency), urgency))
         }
         Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => fragments

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, DriveGroup, Stripe};
 use tensorkeel_protocol::disk::{Claim, FragmentId, Holdings, Report, Stored};
-use tensorkeel_transport::Urgency;
+use tensorkeel_transport::{Began, Urgency};
 
 /// The most chunks or fragments that one message names.
 pub(super) const MAX_ITEMS: usize = 1024;
@@ -61,8 +61,8 @@ pub(super) enum Touch {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     /// The reply is, for each, its length as a `u32` in a frame and then its bytes. Zero means that it is lacking.
-    /// A long fetch gives its age.
-    Read(Vec<FragmentId>, Urgency, Option<Duration>),
+    /// A long fetch says when it began.
+    Read(Vec<FragmentId>, Urgency, Option<Began>),
     /// The same for no more than so many first bytes of each, which the holder has not checked.
     ReadStarts(Vec<FragmentId>, u32),
     /// Their bytes follow. The reply is a [`Receipt`].

@@ -30,14 +30,14 @@ mod worker_pool;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures::FutureExt;
 use smallvec::SmallVec;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace, NodeId};
 use tensorkeel_memory::Chunk;
-use tensorkeel_transport::{Channel, Links, Service, Streams, Transport, Urgency};
+use tensorkeel_transport::{Began, Channel, Links, Service, Streams, Transport, Urgency};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -144,7 +144,7 @@ impl Fetcher {
         });
         let bytes = wants.iter().map(|want| u64::from(want.chunk.bytes)).sum();
         if purpose.urgency() == Urgency::Turn && self.plan.borrow().limits().is_long(bytes) {
-            self.promises.note_long_fetch(wants.iter().map(|want| want.chunk.id), Instant::now());
+            self.promises.note_long_fetch(wants.iter().map(|want| want.chunk.id), Began::ago(Duration::ZERO));
         }
         if !wants.is_empty() {
             self.plan.borrow_mut().want(Instant::now(), namespace, wants, purpose.urgency());
@@ -242,9 +242,8 @@ impl Fetcher {
 
     fn take_description(&self, from: NodeId, Description { chunk, blocks, bytes, referral }: Description) {
         if let Some(referral) = referral.filter(|it| it.to != self.links.id()) {
-            let now = Instant::now();
-            self.plan.borrow_mut().referred(now, from, chunk, referral);
-            self.promises.note_long_fetch([chunk], now.checked_sub(referral.age).unwrap_or(now));
+            self.plan.borrow_mut().referred(Instant::now(), from, chunk, referral);
+            self.promises.note_long_fetch([chunk], referral.began);
             if blocks.is_empty() {
                 return;
             }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tensorkeel_core::{ChunkId, NodeId};
+use tensorkeel_transport::Began;
 
 use super::plan::Limits;
 use super::wire::{Description, Referral};
@@ -25,7 +26,7 @@ struct Chain {
     receivers: SmallVec<[NodeId; 1]>,
     /// When the last of them should have the chunk. After that the source is free again, and serves it itself.
     until: Instant,
-    began: Instant,
+    began: Began,
 }
 
 impl Referrals {
@@ -38,9 +39,9 @@ impl Referrals {
             let chain = self.0.entry(description.chunk).or_insert(Chain {
                 receivers: SmallVec::new(),
                 until,
-                began: now,
+                began: Began::ago(Duration::ZERO),
             });
-            description.referral = chain.join(now, asker, until);
+            description.referral = chain.join(asker, until);
             // Its forwarder describes the chunk. Doing so for every member would take the link from the chain's head.
             if description.referral.is_some() {
                 description.blocks = Vec::new();
@@ -55,14 +56,14 @@ impl Referrals {
 }
 
 impl Chain {
-    fn join(&mut self, now: Instant, asker: NodeId, until: Instant) -> Option<Referral> {
+    fn join(&mut self, asker: NodeId, until: Instant) -> Option<Referral> {
         // One that asks again may have others waiting for it, so it is served.
         if self.receivers.contains(&asker) {
             return None;
         }
         let hops = self.receivers.len().try_into().unwrap_or(u16::MAX);
-        let age = (now - self.began).min(MAX_AGE);
-        let referral = self.receivers.last().map(|&to| Referral { to, hops, age });
+        let began = self.began.max(Began::ago(MAX_AGE));
+        let referral = self.receivers.last().map(|&to| Referral { to, hops, began });
         self.receivers.push(asker);
         self.until = self.until.max(until);
         referral

@@ -57,7 +57,7 @@ pub(super) fn send_chunks(
     receiver: NodeId,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let Pull { chunks, urgency, age, held } = stream.receive(Urgency::Turn)?;
+    let Pull { chunks, urgency, began, held } = stream.receive(Urgency::Turn)?;
     if chunks.len() > MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
@@ -84,7 +84,7 @@ pub(super) fn send_chunks(
     };
     let lengths: Lengths = (0..chunks.len()).map(length).collect::<io::Result<_>>()?;
     stream.send(&lengths, urgency)?;
-    stream.set_age(age);
+    stream.set_began(began);
 
     let ([file, _], mut raw) = (arena.descriptors(), Vec::new());
     for (index, Length { form, .. }) in lengths.into_iter().enumerate() {

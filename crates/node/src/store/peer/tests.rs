@@ -333,7 +333,7 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
             let pull = wire::Pull {
                 chunks: source.held.iter().map(Chunk::id).collect(),
                 urgency: Urgency::Turn,
-                age: None,
+                began: None,
                 held: Vec::new(),
             };
             let ask = move || {

@@ -2,10 +2,9 @@
 
 use std::io::{self, Read};
 use std::iter::repeat_with;
-use std::time::Instant;
 
 use tensorkeel_core::{ChunkId, NodeId};
-use tensorkeel_transport::{PACKED_PIECE_BYTES, Service, Streams, Urgency};
+use tensorkeel_transport::{Began, PACKED_PIECE_BYTES, Service, Streams, Urgency};
 use tracing::debug;
 
 use super::plan::Failure;
@@ -20,7 +19,7 @@ pub(super) fn run(
     source: NodeId,
     batch: Vec<IncomingChunk>,
     own: Vec<Option<OwnFragment>>,
-    (urgency, began): (Urgency, Option<Instant>),
+    (urgency, began): (Urgency, Option<Began>),
     handle: &TransferHandle,
 ) -> (Vec<(ChunkId, Outcome)>, Option<Failure>) {
     let mut outcomes = Vec::with_capacity(batch.len());
@@ -30,7 +29,7 @@ pub(super) fn run(
         let own = if stream.is_direct() { Vec::new() } else { own };
         let chunks = batch.iter().map(|incoming| incoming.id).collect();
         let held = own.iter().map(|own| own.as_ref().map(|it| it.held)).collect();
-        stream.send(&Pull { chunks, urgency, age: began.map(|it| it.elapsed()), held }, Urgency::Turn)?;
+        stream.send(&Pull { chunks, urgency, began, held }, Urgency::Turn)?;
         let lengths: Lengths = stream.receive(urgency)?;
         stream.set_began(began);
         let expected = |(len, incoming): (&Length, &IncomingChunk)| {

@@ -1,11 +1,9 @@
 //! What fetchers say to each other.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{BlockInfo, ChunkId, NodeId};
-use tensorkeel_transport::Urgency;
+use tensorkeel_transport::{Began, Urgency};
 
 use crate::store::disk::Held;
 
@@ -54,7 +52,7 @@ pub(super) struct Referral {
     /// How many links the chunk crosses to get there.
     pub(super) hops: u16,
     /// That of the chain. All its members take it for their own, since one that yields holds up all behind it.
-    pub(super) age: Duration,
+    pub(super) began: Began,
 }
 
 /// What a source has of one chunk.
@@ -75,7 +73,7 @@ pub(super) struct Pull {
     pub(super) chunks: Vec<ChunkId>,
     pub(super) urgency: Urgency,
     /// That of its fetch, if that is a long one.
-    pub(super) age: Option<Duration>,
+    pub(super) began: Option<Began>,
     /// For each of the first chunks, the fragment that the receiver has of it.
     pub(super) held: Vec<Option<Held>>,
 }

@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 
+use tensorkeel_transport::Began;
+
 use super::*;
 use crate::store::Need;
 use crate::store::incoming::Buffer;
@@ -109,11 +111,8 @@ fn two_nodes_that_are_referred_to_each_other_both_finish() {
             let Message::Describe { chunks, .. } = message else {
                 return links.send(from, Channel::Fetch, &Message::Pong);
             };
-            let referral = Some(wire::Referral {
-                to: if from == a { b } else { a },
-                hops: 1,
-                age: std::time::Duration::ZERO,
-            });
+            let referral =
+                Some(wire::Referral { to: if from == a { b } else { a }, hops: 1, began: Began::ago(TICK) });
             let referring =
                 serve::describe(&store, &chunks, false).flatten().map(|it| Description { referral, ..it });
             links.send(from, Channel::Fetch, &Message::Described(referring.collect()));

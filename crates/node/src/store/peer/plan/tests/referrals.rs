@@ -1,5 +1,7 @@
 //! `A` has the chunks, and refers this node to `B`.
 
+use tensorkeel_transport::Began;
+
 use super::*;
 
 const RATE: u64 = 300_000_000;
@@ -9,7 +11,7 @@ fn referred(sources: &[NodeId]) -> (Story, Vec<ChunkId>) {
     let chunks = story.want(0..4, sources, Urgency::Turn);
     story.act(&[]);
     for &chunk in &chunks {
-        story.plan.referred(story.now, A, chunk, Referral { to: B, hops: 1, age: std::time::Duration::ZERO });
+        story.plan.referred(story.now, A, chunk, Referral { to: B, hops: 1, began: Began::ago(TICK) });
     }
     let question = Action::Ask { source: B, chunks: chunks.clone(), question: Question::Forward };
     assert_eq!(story.act(&[]), [question]);
@@ -93,7 +95,7 @@ fn a_slow_forwarder_is_passed_over_but_remains_the_last_resort() {
 #[test]
 fn holders_that_refer_to_each_other_are_not_both_spared() {
     let (mut story, chunks) = referred(&[A, B]);
-    story.plan.referred(story.now, B, chunks[0], Referral { to: A, hops: 1, age: std::time::Duration::ZERO });
+    story.plan.referred(story.now, B, chunks[0], Referral { to: A, hops: 1, began: Began::ago(TICK) });
     assert_eq!(chunks_of(&story.starts(&[B])), chunks[..1]);
 }
 
