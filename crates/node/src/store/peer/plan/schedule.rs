@@ -233,7 +233,7 @@ impl Schedule {
         self.last_id += 1;
         let fetch = &mut self.fetches[index];
         let share = fetch.unstarted_bytes / (4 * self.limits.lanes as u64);
-        let target = share.clamp(MIN_TRANSFER_BYTES, self.limits.transfer_bytes);
+        let mut target = share.clamp(MIN_TRANSFER_BYTES, self.limits.transfer_bytes);
         let mut order = Order {
             id: TransferId(self.last_id),
             source,
@@ -256,6 +256,10 @@ impl Schedule {
             {
                 order.chunks.push((*chunk, wanted.namespace.clone(), blocks.clone()));
                 order.may_use_drives &= wanted.is_plain_at(source);
+                if wanted.is_forwarded_by(source) {
+                    // Chunks that its forwarder takes on different lanes would wait for each other.
+                    target = target.min(self.limits.bytes_per_s / 1000);
+                }
                 wanted.transfer = Some(order.id);
                 bytes += u64::from(wanted.chunk.bytes);
             }
