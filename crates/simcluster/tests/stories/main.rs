@@ -8,6 +8,7 @@ mod cuts;
 mod deltas;
 mod drives;
 mod emptied;
+mod fetches;
 mod groups;
 mod handles;
 mod handovers;
