@@ -56,7 +56,8 @@ impl Blocks {
             true => spans.extend(&rest.0.view.spans),
             false => missed += rest.len() + std::mem::take(&mut arriving),
         }
-        let view = View { spans, missed, arriving, shed: rest.shed(), ..*view };
+        let recovered = view.recovered || rest.is_recovered();
+        let view = View { spans, missed, arriving, shed: rest.shed(), recovered, ..*view };
         Self::of_sources(
             connection.clone(),
             namespace.clone(),
@@ -90,6 +91,7 @@ impl Blocks {
             missed,
             arriving: 0,
             shed: false,
+            recovered: false,
             ..self.0.view
         };
         Self::new(self.0.connection.clone(), self.0.namespace.clone(), self.0.part, view)
@@ -153,7 +155,17 @@ impl Blocks {
 
     /// Whether this is a copy that the directory could not confirm to be current.
     pub fn stale(&self) -> bool {
+        self.is_unconfirmed() || self.is_recovered()
+    }
+
+    /// Whether they are stale because a shard has not answered.
+    pub(crate) fn is_unconfirmed(&self) -> bool {
         self.0.view.stale
+    }
+
+    /// Whether they are stale because a lost shard has recovered their list.
+    pub(crate) fn is_recovered(&self) -> bool {
+        self.0.view.recovered
     }
 
     /// The block at `position`, if there is one.

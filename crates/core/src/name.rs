@@ -14,6 +14,8 @@ use crate::{Digest, Error, KeyId, Result, Slot};
 const MAX_NAME_BYTES: usize = 512;
 /// With sixteen hexadecimal digits it names a chain, which no engine may do.
 const CHAIN_PREFIX: &str = "~chain/";
+/// The same for the list that a lost shard has recovered of a session.
+const RECOVERED_PREFIX: &str = "~recovered/";
 
 /// Text of 1 to 512 bytes that is cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,7 +131,32 @@ impl SessionId {
 
     /// The key after which it is named, if it is a chain.
     pub fn as_chain(&self) -> Option<KeyId> {
-        let digits = self.name.as_str().strip_prefix(CHAIN_PREFIX).filter(|digits| digits.len() == 16)?;
+        self.key_after(CHAIN_PREFIX)
+    }
+
+    /// The name under which the list of this session is kept if its shard is lost. It falls in the same slot.
+    pub fn recovered(&self) -> Self {
+        let name = Name::new(&format!("{RECOVERED_PREFIX}{:016x}", self.hash_key().0)).expect("it is short");
+        Self { name, namespace: self.namespace.clone() }
+    }
+
+    /// Whether it is such a name.
+    pub fn is_recovered(&self) -> bool {
+        self.key_after(RECOVERED_PREFIX).is_some()
+    }
+
+    /// Whether no engine may use the name.
+    pub fn is_reserved(&self) -> bool {
+        self.reserved_key().is_some()
+    }
+
+    /// The key after which a chain is named, or the hash of the name whose list has been recovered.
+    pub fn reserved_key(&self) -> Option<KeyId> {
+        self.as_chain().or_else(|| self.key_after(RECOVERED_PREFIX))
+    }
+
+    fn key_after(&self, prefix: &str) -> Option<KeyId> {
+        let digits = self.name.as_str().strip_prefix(prefix).filter(|digits| digits.len() == 16)?;
         u64::from_str_radix(digits, 16).ok().map(KeyId)
     }
 
@@ -141,7 +168,8 @@ impl SessionId {
 
     /// Where the session falls among the shards.
     pub fn slot(&self) -> Slot {
-        self.as_chain().map_or_else(|| Slot::of(&self.namespace, self.name.as_str().as_bytes()), KeyId::slot)
+        self.reserved_key()
+            .map_or_else(|| Slot::of(&self.namespace, self.name.as_str().as_bytes()), KeyId::slot)
     }
 }
 

@@ -35,9 +35,9 @@ impl Turns {
         request: SessionRequest,
         deadline: Instant,
     ) -> Result<Response> {
-        if let Some(name) = request.chain() {
+        if let Some(name) = request.reserved_name() {
             return Err(Error::Invalid(format!(
-                "{name} has a name that is reserved for blocks that were put"
+                "{name} has a name that is reserved for blocks that were put or recovered"
             )));
         }
         let _seat = match request.refusable_rank() {
@@ -106,6 +106,9 @@ impl Turns {
     async fn open(&self, session: SessionId, purpose: Purpose, deadline: Instant) -> Result<Handle> {
         let was_here = self.sessions.role(&session) == Some(Role::Home);
         let handle = self.sessions.open(&session, purpose, deadline).await?;
+        if handle.len == 0 && self.directory.machine().has_been_lost(session.slot()) {
+            Box::pin(self.sessions.bring_recovered(&session, deadline)).await;
+        }
         if !was_here && handle.epoch != handle.incarnation {
             self.gauges.pull();
             self.sessions.note_pull(session);

@@ -70,6 +70,12 @@ impl Sim {
         for swap in issued {
             self.note(format_args!("issued {:?}", swap.new));
             self.checks.issued(&swap);
+            if swap.old.as_ref().is_some_and(|old| old.token.generation < swap.new[0].token.generation)
+                && let Some(state) =
+                    { self.hosts().find_map(|host| host.directory.state_of(&swap.new[0])).cloned() }
+            {
+                self.checks.began_with(&state);
+            }
             self.checks.keep(self.survival.issued(self.now, self.lease, &swap));
             self.note_recovery(&swap);
             self.lookout.coverage.count_if(is_late, Interleaving::SwapLandsLate);

@@ -190,6 +190,9 @@ pub struct Session {
     /// A digest of the chain from which it inherited, or zero.
     #[prost(fixed64, tag = "20")]
     pub origin: u64,
+    /// It comes from one backup of a lost shard.
+    #[prost(bool, tag = "21")]
+    pub is_recovered: bool,
 }
 
 /// A node that took a copy of a session.

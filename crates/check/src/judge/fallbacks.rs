@@ -1,8 +1,9 @@
-//! A turn falls back only with cause, and only its answers, a read's, and what it has put are ever stale.
+//! A turn falls back only with cause, and only its answers, a read's, what it has put and what a lost shard has recovered are ever stale.
 
 use std::collections::HashSet;
 
 use super::Verdict;
+use super::fencing::Loss;
 use crate::Promise;
 use crate::record::{Answer, BlockNo, Call, Fault, FaultKind, Host, Micros, Op, Record, SessionNo};
 
@@ -13,7 +14,7 @@ const RECOVERY: Micros = 1_500_000;
 /// A stall is dated from the last answer before it, which may be this much older. An answer may be cut off this long after its commit.
 const ETCD_GAP: Micros = 100_000;
 
-pub(super) fn check(verdict: &mut Verdict<'_>) {
+pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     let record = verdict.record;
     let put_by_turns = put_by_turns(record);
     for call in &record.calls {
@@ -34,6 +35,8 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
             // No shard has confirmed the session for which a block was put.
             (Op::Find { .. } | Op::StreamKeys { .. }, Answer::View { blocks, stale: true, .. })
                 if blocks.iter().any(|block| put_by_turns.contains(block)) => {}
+            (Op::Find { .. } | Op::StreamKeys { .. } | Op::Context { .. }, _)
+                if losses.iter().any(|loss| loss.since <= call.end) => {}
             (_, Answer::View { stale: true, .. }) => {
                 verdict.blame(Promise::RightBytes, call, "this call may not give stale blocks");
             }

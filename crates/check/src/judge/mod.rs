@@ -24,7 +24,7 @@ pub fn judge(record: &Record) -> Report {
     origins::check(&mut verdict);
     let losses = fencing::check(&mut verdict);
     sessions::check(&mut verdict, &losses);
-    fallbacks::check(&mut verdict);
+    fallbacks::check(&mut verdict, &losses);
     weights::check(&mut verdict);
     misses::check(&mut verdict, &losses);
     progress::check(&mut verdict);

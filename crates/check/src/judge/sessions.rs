@@ -20,7 +20,7 @@ const IDLE: Micros = 60_000_000;
 pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     let mut calls: Vec<&Call> = verdict.record.calls.iter().collect();
     calls.sort_by_key(|call| call.start);
-    let mut histories = Histories::default();
+    let mut histories = Histories { losses, ..Histories::default() };
     for &call in &calls {
         if let Op::Append { session, epoch, .. }
         | Op::Resolve { session, epoch, .. }
@@ -86,6 +86,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
 #[derive(Default)]
 struct Histories<'a> {
     events: BTreeMap<SessionNo, Vec<Event<'a>>>,
+    losses: &'a [Loss],
     /// The calls on each handle.
     uses: HashMap<(SessionNo, Stamp), Vec<&'a Call>>,
     /// The event of each handle's last append, if that is unconfirmed.
@@ -172,12 +173,19 @@ impl<'a> Histories<'a> {
     }
 
     /// A block that is found by its key still stands in its session, unless it was put or a fork may have it.
+    /// One that is stale after the loss of the session's shard has stood there once.
     fn add_find(&mut self, call: &'a Call, keys: &[u64], blocks: &[BlockNo]) {
         if let Some((&key, &block)) = keys.iter().zip(blocks).rfind(|(_, block)| !self.put.contains(block))
             && let Some((session, at)) = SessionNo::of_key(key)
             && self.forked.get(&session).is_none_or(|&forked| forked > call.end)
         {
-            self.push(session, call, Some(call.end), Claim::Certain(Step::Holds(at as usize, block)));
+            let is_recovered = matches!(call.answer, Answer::View { stale: true, .. })
+                && self.losses.iter().any(|it| it.slots.contains(&session.slot()) && it.since <= call.end);
+            let claim = match is_recovered {
+                true => Claim::Once(at as usize, vec![block]),
+                false => Claim::Certain(Step::Holds(at as usize, block)),
+            };
+            self.push(session, call, Some(call.end), claim);
         }
     }
 

@@ -297,8 +297,9 @@ impl Turn {
     /// A miss of all `wanted` blocks, if the turn must not use those that were `found` by their keys.
     ///
     /// Such blocks join the session. Stale ones may have been freed, and would so come back for good.
+    /// Recovered ones are taken, since no shard will ever know better.
     fn refusal(&self, found: &Blocks, wanted: u32) -> Option<Blocks> {
-        (found.stale() && !self.fell_back()).then(|| found.none(0).cut(0, wanted, 0, false))
+        (found.is_unconfirmed() && !self.fell_back()).then(|| found.none(0).cut(0, wanted, 0, false))
     }
 
     /// `None` if the session's shard is down.
@@ -316,7 +317,9 @@ impl Turn {
         let send = |unsent| session.send(Position::Replacing(at - rejoining as u32), unsent);
         let append = async {
             // A rank cannot tell from a copy of its own part whether the original has rotted.
-            if rejoining == 0 || self.cache.client.part == Part::WHOLE {
+            // Recovered blocks keep their chunks, which are on the drives already.
+            let may_copy = self.cache.client.part == Part::WHOLE && !found.iter().any(Blocks::is_recovered);
+            if rejoining == 0 || may_copy {
                 match send(unsent(blocks)?.copied_from(found.clone(), rejoining)).await {
                     // The originals are pinned, so there may never be room for their copies.
                     Err(Error::Full(_)) if rejoining > 0 => {}

@@ -139,5 +139,6 @@ pub(crate) fn view_of(pin: u64, parts: &[(&Chunk, std::ops::Range<u32>)]) -> Res
         arriving: 0,
         shed: false,
         stale: false,
+        recovered: false,
     })
 }

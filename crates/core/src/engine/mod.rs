@@ -316,6 +316,8 @@ pub struct View {
     pub shed: bool,
     /// The directory could not confirm that this copy is current.
     pub stale: bool,
+    /// Some of its blocks are from a list that a lost shard has recovered. They are stale too, but a turn may adopt them.
+    pub recovered: bool,
 }
 
 /// Consecutive blocks of one chunk.

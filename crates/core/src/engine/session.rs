@@ -83,16 +83,16 @@ pub enum SessionRequest {
 }
 
 impl SessionRequest {
-    /// The chain that it names, if it does.
-    pub fn chain(&self) -> Option<SessionId> {
-        let is_chain = |session: &SessionId| session.as_chain().is_some();
+    /// The [reserved](SessionId::is_reserved) name that it uses, if any.
+    pub fn reserved_name(&self) -> Option<SessionId> {
         match self {
             Self::Fork(Fork { parent, child, .. }) => {
                 let child = SessionId { name: child.clone(), namespace: parent.namespace.clone() };
-                [parent.clone(), child].into_iter().find(is_chain)
+                [parent.clone(), child].into_iter().find(SessionId::is_reserved)
             }
             Self::ResolveStale(name, query, _) => {
-                Some(SessionId { name: name.clone(), namespace: query.namespace.clone() }).filter(is_chain)
+                Some(SessionId { name: name.clone(), namespace: query.namespace.clone() })
+                    .filter(SessionId::is_reserved)
             }
             Self::IsDown(_) => None,
             Self::Open(session, _)
@@ -105,7 +105,7 @@ impl SessionRequest {
             | Self::Free(session, _)
             | Self::Home(session)
             | Self::Move { session, .. }
-            | Self::Prefetch { session, .. } => is_chain(session).then(|| session.clone()),
+            | Self::Prefetch { session, .. } => session.is_reserved().then(|| session.clone()),
         }
     }
 }

@@ -27,7 +27,7 @@ impl Directory {
         for Swap { old, new } in swaps.iter().filter(|swap| records.contains(&swap.new[0])) {
             if let Some(old) = old.as_ref().filter(|old| old.token.generation < new[0].token.generation) {
                 let group: Vec<_> = old.members().collect();
-                tracing::warn!(shard = %old.shard, ?group, "a shard was lost with its group, and begins empty");
+                tracing::warn!(shard = %old.shard, ?group, "a shard was lost with its group, and begins without its sessions");
             }
         }
         self.drive(|machine, now| machine.swap_finished(now, &records));

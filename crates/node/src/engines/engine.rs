@@ -168,6 +168,7 @@ impl Engine {
             arriving: 0,
             shed: false,
             stale: false,
+            recovered: false,
         })
     }
 
@@ -410,10 +411,17 @@ impl Engine {
     }
 
     async fn view_from(&self, backlog: Rc<Backlog>) -> Result<View> {
-        let Batch { parts, missed, arriving, is_stale, guard } = backlog.take().await?;
+        let Batch { parts, missed, arriving, is_stale, is_recovered, guard } = backlog.take().await?;
         let view = self.view(parts, guard)?;
         self.follow_with(view.pin, (arriving > 0).then_some(backlog));
-        Ok(View { missed: missed.blocks, shed: missed.is_shed, arriving, stale: is_stale, ..view })
+        Ok(View {
+            missed: missed.blocks,
+            shed: missed.is_shed,
+            arriving,
+            stale: is_stale,
+            recovered: is_recovered,
+            ..view
+        })
     }
 
     async fn draft_of(

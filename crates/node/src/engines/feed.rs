@@ -24,6 +24,7 @@ pub(super) struct Backlog {
     /// How many of the wanted blocks have not been pushed.
     awaited: Cell<u32>,
     is_stale: Cell<bool>,
+    is_recovered: Cell<bool>,
     end: OnceCell<Result<Missed>>,
     changed: Notify,
     guard: Guard,
@@ -39,6 +40,7 @@ pub(super) struct Batch {
     pub(super) missed: Missed,
     pub(super) arriving: u32,
     pub(super) is_stale: bool,
+    pub(super) is_recovered: bool,
     pub(super) guard: Guard,
 }
 
@@ -78,6 +80,11 @@ impl Feed {
         self.update(|backlog| backlog.is_stale.set(true));
     }
 
+    /// Every view from now on is marked as recovered.
+    pub(crate) fn mark_recovered(&self) {
+        self.update(|backlog| backlog.is_recovered.set(true));
+    }
+
     /// Nothing follows. Success says how many blocks were missed, and what is to last as long as the views.
     pub(crate) fn end(self, outcome: Result<(Missed, impl Any)>) {
         let outcome = outcome.map(|(missed, guard)| (missed, Rc::new(guard)));
@@ -110,14 +117,25 @@ impl Backlog {
         assert!(self.parts.borrow().is_empty(), "the branch would lack blocks");
         let branch = Self::of(&self.feed, permit, self.awaited.get());
         branch.is_stale.set(self.is_stale.get());
+        branch.is_recovered.set(self.is_recovered.get());
         self.end.get().into_iter().for_each(|end| drop(branch.end.set(end.clone())));
         branch
     }
 
     fn of(Feed(all): &Feed, permit: Rc<Permit>, wanted: u32) -> Rc<Self> {
-        let ((parts, is_stale, end, changed, guard), feed) = (Default::default(), Feed(all.clone()));
-        let this =
-            Rc::new(Self { permit, parts, awaited: Cell::new(wanted), is_stale, end, changed, guard, feed });
+        let ((parts, is_stale, is_recovered, end, changed, guard), feed) =
+            (Default::default(), Feed(all.clone()));
+        let this = Rc::new(Self {
+            permit,
+            parts,
+            awaited: Cell::new(wanted),
+            is_stale,
+            is_recovered,
+            end,
+            changed,
+            guard,
+            feed,
+        });
         all.borrow_mut().push(Rc::downgrade(&this));
         this
     }
@@ -133,6 +151,7 @@ impl Backlog {
             Some(Err(error)) if parts.is_empty() => return Err(error.clone()),
             _ => (Missed::default(), self.awaited.get().max(1)),
         };
-        Ok(Batch { parts, missed, arriving, is_stale: self.is_stale.get(), guard: self.guard.clone() })
+        let (is_stale, is_recovered) = (self.is_stale.get(), self.is_recovered.get());
+        Ok(Batch { parts, missed, arriving, is_stale, is_recovered, guard: self.guard.clone() })
     }
 }

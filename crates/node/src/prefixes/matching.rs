@@ -512,6 +512,9 @@ impl Search<'_> {
             {
                 let count = accepted(self.query, self.len as u32, chunk, first..part.blocks);
                 if count > 0 {
+                    if session.is_recovered() {
+                        self.mark_recovered();
+                    }
                     self.push(chunk.clone(), first..first + count);
                 }
             }

@@ -73,6 +73,8 @@ pub(super) struct Search<'a> {
     confirmations: Confirmations,
     /// Some of its blocks were put for a session that may have been freed.
     is_stale: bool,
+    /// Some are from a list that a lost shard has recovered.
+    is_recovered: bool,
     /// The positions of each key that was not here at first, in order.
     positions: OnceCell<HashMap<KeyHash, SmallVec<[usize; 1]>>>,
 }
@@ -85,8 +87,15 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let (parts, missed, stale, guard) = self.fetch(&engine.gate, query, None, purpose, deadline).await?;
-        Ok(View { missed: missed.blocks, shed: missed.is_shed, stale, ..engine.view(parts, guard)? })
+        let (parts, missed, (stale, recovered), guard) =
+            self.fetch(&engine.gate, query, None, purpose, deadline).await?;
+        Ok(View {
+            missed: missed.blocks,
+            shed: missed.is_shed,
+            stale,
+            recovered,
+            ..engine.view(parts, guard)?
+        })
     }
 
     /// The first view of what [`Self::resolve`] would give in one.
@@ -109,7 +118,7 @@ impl Prefixes {
         self.search(&engine.gate, query, false, None, Purpose::Turn, deadline).await.len as u32
     }
 
-    /// The blocks, how many were missed, and whether they are stale.
+    /// The blocks, how many were missed, and whether they are stale or recovered.
     async fn fetch(
         &self,
         gate: &Rc<Gate>,
@@ -117,14 +126,14 @@ impl Prefixes {
         feed: Option<&Feed>,
         purpose: Purpose,
         deadline: Instant,
-    ) -> Result<(Vec<Part>, Missed, bool, Guard)> {
+    ) -> Result<(Vec<Part>, Missed, (bool, bool), Guard)> {
         let memory = self.store.memory();
         if memory.holds_views_back() {
             let now = Instant::now();
             let until = now + YIELD_WAIT.min(deadline.saturating_duration_since(now) / 4);
             Box::pin(memory.yield_to_reservations(until)).await;
         }
-        let Search { len, parts, sessions, followed, is_shed, is_full, is_stale, .. } =
+        let Search { len, parts, sessions, followed, is_shed, is_full, is_stale, is_recovered, .. } =
             self.search(gate, query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         memory.touch_read(chunks());
@@ -139,7 +148,12 @@ impl Prefixes {
         }
         let bytes = parts.iter().map(|(chunk, _)| u64::from(chunk.bytes())).sum();
         let record = (bytes > 0 && !followed.has_ticket()).then(|| memory.note_view(bytes));
-        Ok((parts, Missed::new((query.keys.len() - len) as u32, is_shed), is_stale, (sessions, record)))
+        Ok((
+            parts,
+            Missed::new((query.keys.len() - len) as u32, is_shed),
+            (is_stale, is_recovered),
+            (sessions, record),
+        ))
     }
 
     /// Whatever has been found by `deadline` is still a prefix.
@@ -171,6 +185,7 @@ impl Prefixes {
             claims: Vec::new(),
             confirmations: Confirmations::default(),
             is_stale: false,
+            is_recovered: false,
             positions,
         };
         search.walk().await;
@@ -282,6 +297,9 @@ impl Search<'_> {
                     self.is_stale = true;
                     self.feed.into_iter().for_each(Feed::mark_stale);
                 }
+                if self.prefixes.sessions.is_recovered_hit(chunk.id()) {
+                    self.mark_recovered();
+                }
                 self.push(chunk, first..first + count);
             } else if self.followed.is_described(query, self.len) {
                 self.len += 1;
@@ -312,6 +330,12 @@ impl Search<'_> {
             (self.len, self.parts, self.listings, self.followed, self.positions) = Default::default();
         }
         can
+    }
+
+    /// The next blocks are from a recovered list.
+    pub(super) fn mark_recovered(&mut self) {
+        self.is_recovered = true;
+        self.feed.into_iter().for_each(Feed::mark_recovered);
     }
 
     /// These blocks continue the prefix.

@@ -95,7 +95,10 @@ impl Sessions {
         let (at, blocks) = (appending.at(), chunks.iter().map(|chunk| chunk.len() as u32).sum());
         let (follows_disk, last) =
             self.holdings.with_copy(&session, |copy| follows_disk(copy, at, blocks)).unwrap_or_default();
-        let mut listing = self.listing_of(chunks, state, follows_disk, last);
+        let mut listing = self.adopted(&session, at, chunks);
+        let (follows_disk, last) = listing.last().map_or((follows_disk, last), |it| (Some(true), Some(*it)));
+        let (adopted, chunks) = (listing.len(), &chunks[listing.len()..]);
+        listing.extend(self.listing_of(chunks, state, follows_disk, last));
         listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
@@ -128,7 +131,7 @@ impl Sessions {
         drop(report);
         drop(lock);
         self.settle_if_whole(&session);
-        self.throttle(&session, &listing, deadline).await;
+        self.throttle(&session, &listing[adopted..], deadline).await;
         Ok(Ok(len))
     }
 

@@ -102,6 +102,11 @@ impl Sessions {
             Some(until) => self.peek_record(origin, until).await.ok(),
             None => None,
         };
+        // A prompt is only ever branched from, so nothing else would adopt it.
+        if record.as_ref().is_some_and(|it| it.is_recovered) {
+            let adopt = Command::Session(origin.clone(), SessionOp::Share(None));
+            self.directory.commit(origin.slot(), adopt, deadline, drop).await?;
+        }
         let listed: HashSet<_> = record.iter().flat_map(|it| &it.chunks).map(|chunk| chunk.id).collect();
         chunks.retain(|chunk| listed.contains(&chunk.id));
         let origin = origin.as_chain().zip(record).map(|(head, record)| Origin::of(head, record.incarnation));

@@ -166,7 +166,16 @@ impl Holdings {
         let disks = self.store.disks();
         match op {
             SessionOp::Append { at, chunks: listed, .. } => {
-                disks.appended(session, stamp, *at, listed);
+                let (adopted, own) = listed.split_at(listed.len() - brought);
+                disks.appended(
+                    session,
+                    stamp,
+                    at + adopted.iter().map(|chunk| chunk.blocks).sum::<u32>(),
+                    own,
+                );
+                if !adopted.is_empty() {
+                    disks.inherited(session, stamp, *at, adopted);
+                }
                 self.extended(session);
             }
             SessionOp::Create(listed) | SessionOp::CreateAttached(listed, _) => {

@@ -18,6 +18,7 @@ mod inspection;
 mod moves;
 mod prefix;
 mod records;
+mod recovered;
 mod retention;
 mod sources;
 mod spares;

@@ -15,7 +15,7 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::idle::MIN_SLACK;
 use tensorkeel_protocol::sessions::{Finding, Inquiry, SWEEP};
-use tensorkeel_protocol::state::{Change, Command};
+use tensorkeel_protocol::state::{Change, Command, Reply};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout};
@@ -250,6 +250,8 @@ impl Sessions {
     }
 
     async fn check(&self, session: &SessionId) -> Result<Finding> {
+        let generation = self.generation_of(session);
+        self.pass_to_recovered(session, Instant::now() + TIMEOUT).await?;
         let is_complete = session.as_chain().is_none() || self.complete_chain(session).await;
         // A home that has nothing left may yet find it at a former home.
         let is_whole = |copy: &SessionCopy<Cached>| {
@@ -261,15 +263,26 @@ impl Sessions {
         let first = self.holdings.with_copy(session, |copy| Inquiry::about(copy, is_whole(copy)));
         let mut finding = first.map_or(Finding::Resolved, Finding::FollowUp);
         while let Finding::FollowUp(inquiry) = finding {
-            finding = self.inquire(session, inquiry, deadline).await?;
+            finding = self.inquire(session, inquiry, generation, deadline).await?;
         }
+        self.pass_to_recovered(session, Instant::now() + TIMEOUT).await?;
         Ok(finding)
     }
 
-    async fn inquire(&self, session: &SessionId, inquiry: Inquiry, deadline: Instant) -> Result<Finding> {
+    /// A reply from a later `generation` is ignored, since it would remove the copy before its bytes have been passed on.
+    async fn inquire(
+        &self,
+        session: &SessionId,
+        inquiry: Inquiry,
+        generation: u32,
+        deadline: Instant,
+    ) -> Result<Finding> {
         let (holdings, id) = (self.holdings.clone(), session.clone());
         let command = Command::Session(id.clone(), inquiry.op().clone());
-        let apply = move |reply| {
+        let apply = move |reply: Reply| {
+            if reply.as_of.generation > generation {
+                return Finding::Overlapped;
+            }
             let (now, is_busy) = (holdings.clock.now(), holdings.locks.is_busy(&id));
             let finding = inquiry.replied(now, &id, &reply, &mut holdings.copies.borrow_mut(), is_busy);
             holdings.changed(&id);

@@ -312,6 +312,11 @@ impl Operator {
         retention: Retention,
         deadline: Instant,
     ) -> Result<OperatorResponse> {
+        if id.is_recovered() {
+            return Err(Error::Invalid(format!(
+                "{id} has a name that is reserved for blocks that were recovered"
+            )));
+        }
         loop {
             let record = self.sessions.look_up(id, deadline).await?;
             if incarnation != Some(record.incarnation) {
@@ -362,7 +367,7 @@ impl Operator {
             Vec::from_iter(listed.iter().map(|(info, incarnation)| (info.session.clone(), *incarnation)));
         while !due.is_empty() {
             let frees = stream::iter(&due).map(async |(session, incarnation)| {
-                if session.as_chain().is_none() {
+                if !session.is_reserved() {
                     self.sessions.free_puts(session, *incarnation, deadline).await?;
                 }
                 self.sessions.free_incarnation(session, Some(*incarnation), deadline).await.map(drop)
@@ -414,7 +419,7 @@ fn listed_bytes(SessionInfo { session, home, owner, .. }: &SessionInfo) -> usize
 }
 
 fn is_named(info: &SessionInfo) -> bool {
-    info.session.as_chain().is_none()
+    !info.session.is_reserved()
 }
 
 fn unknown(name: &Name) -> Error {

@@ -25,6 +25,7 @@ pub struct SessionCopy<B> {
     has_been_home: bool,
     has_appended: bool,
     retention: Retention,
+    is_recovered: bool,
     attached_to: Option<Arc<AttachedTo>>,
     len: u32,
     inherited: u32,
@@ -79,6 +80,7 @@ impl<B> SessionCopy<B> {
             has_been_home: false,
             has_appended: false,
             retention: Retention::default(),
+            is_recovered: false,
             attached_to: None,
             len: 0,
             inherited: 0,
@@ -115,6 +117,11 @@ impl<B> SessionCopy<B> {
     /// For how long the session is kept. Only its home is sure to be up to date.
     pub fn retention(&self) -> Retention {
         self.retention
+    }
+
+    /// Whether a lost shard has recovered its record. That may have been adopted since.
+    pub fn is_recovered(&self) -> bool {
+        self.is_recovered
     }
 
     /// The session that it is attached to. It may have been detached or renewed since.
@@ -359,7 +366,7 @@ impl<B> SessionCopy<B> {
     }
 
     pub(super) fn append(&mut self, now: Time, epoch: Stamp, at: u32, chunks: &[ChunkRef], bytes: Vec<B>) {
-        self.has_appended = true;
+        (self.has_appended, self.is_recovered) = (true, false);
         let end = at + chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
         if self.epoch == epoch && self.truncated_in == epoch {
             self.truncator_len = end;
@@ -434,7 +441,7 @@ impl<B> SessionCopy<B> {
         };
         self.has_been_home |= session.home.key == me.key;
         self.owe_hint_if_in_memory_only();
-        self.retention = session.retention;
+        (self.retention, self.is_recovered) = (session.retention, session.is_recovered);
         self.attached_to = session.attached_to.clone();
         self.others_needed = session.holders.iter().any(|holder| holder.needed);
         self.as_of = as_of;

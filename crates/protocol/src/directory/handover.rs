@@ -29,7 +29,8 @@ pub(super) enum Plan {
     Found(Slot, u32),
     /// Its members have stopped or died, and may have left checkpoints.
     Recover,
-    /// What becomes of a recovery that finds no cut, if the owner and a backup are proved dead. The contents are lost.
+    /// What becomes of a recovery that finds no cut, if the owner and a backup are proved dead. A new generation
+    /// begins with [what the other backup has](ShardState::recovered).
     Restart,
     /// Its owner has lost its lease.
     TakeOver,
@@ -194,12 +195,17 @@ impl Handover {
 
     /// Turns a recovery into a restart once it is in vain.
     pub(super) fn give_up_if_lost(&mut self, now: Time, timeout: Duration, topology: &Topology) {
-        if let (Plan::Recover, Phase::Sealing { recovery, .. }, Some(old)) =
+        if let (Plan::Recover, Phase::Sealing { recovery, longest, sealed }, Some(old)) =
             (self.plan, &mut self.phase, &self.old)
             && recovery.is_in_vain(now, timeout, old, topology)
         {
-            (self.plan, self.phase) =
-                (Plan::Restart, Phase::Cut(ShardState::empty(old.token.generation + 1)));
+            let generation = old.token.generation + 1;
+            // A saved state may be of any age, so only a running backup's counts.
+            longest.take_if(|_| sealed.iter().any(|member| topology.is_proved_dead(*member)));
+            let cut =
+                longest.as_ref().map_or_else(|| ShardState::empty(generation), |it| it.recovered(generation));
+            // No replica of the old generation is any part of that cut.
+            (self.plan, self.phase, self.veteran) = (Plan::Restart, Phase::Cut(cut), None);
         }
     }
 
@@ -260,7 +266,9 @@ impl Handover {
                     continue;
                 }
                 let is_large = new.len() == 1 && cut.size() > out.transfers.large_size();
-                if let Some(old) = self.old.as_ref().filter(|_| is_large && node != self.me) {
+                if let Some(old) =
+                    self.old.as_ref().filter(|_| is_large && self.plan != Plan::Restart && node != self.me)
+                {
                     out.send(node, Message::StageFrom(config.clone(), old.into(), Box::new(Tail::at(cut))));
                 } else {
                     let part = part.get_or_insert_with(|| cut.part_for(config));

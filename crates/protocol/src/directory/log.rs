@@ -18,7 +18,7 @@ use tensorkeel_core::{NodeId, ShardConfig, Slot};
 
 use super::message::{Message, Outbox};
 use super::tail::Tail;
-use crate::state::{Command, Entry, ShardState, ShardTime};
+use crate::state::{Command, Entry, SessionOp, ShardState, ShardTime};
 use crate::{Safeguard, Time};
 
 /// With this many entries waiting for a backup, further requests are refused.
@@ -135,8 +135,10 @@ impl Log {
         // A batch of these would not fit into a tail.
         let large_size = out.transfers.large_size();
         let is_heavy = entry.size() > large_size / (2 * BATCH as usize) && state.size() > large_size;
+        // If the other backup alone outlasts a loss, it should not recover what has been freed.
+        let is_free = matches!(entry.command, Command::Session(_, SessionOp::Free(Some(_))));
         self.entries.push_back((now, Arc::new(entry)));
-        if is_heavy {
+        if is_heavy || is_free {
             self.hedge(config, out);
         } else if !self.followers.is_empty() {
             self.send(config, 0, self.end(), out);

@@ -438,6 +438,11 @@ impl Directory {
         (!is_sealed_owner || !Safeguard::SealedOwnersDoNotAnswer.is_on()).then_some(&replica.state)
     }
 
+    /// Whether the shard of `slot` has been lost since the cluster was founded.
+    pub fn has_been_lost(&self, slot: Slot) -> bool {
+        self.topology.shard_at(slot).is_some_and(|it| it.token.generation > self.settings.generation)
+    }
+
     /// How long this node now waits for a silent peer.
     pub fn lease(&self) -> Duration {
         self.leases.term()

@@ -157,6 +157,9 @@ impl Look {
     /// Takes one answer for each holder, and `None` for one that is silent.
     pub fn holders_answered(&mut self, now: Time, answers: &[Option<Answer>]) -> Step {
         let (heard, is_any_silent) = (|| answers.iter().flatten(), answers.contains(&None));
+        if self.record.is_recovered && self.has_outlived() {
+            return Step::Free(Seen::unused(&self.record));
+        }
         if let Some(lifetime) = self.record.lifetime().filter(|_| self.has_outlived()) {
             let homes = || heard().filter(|it| it.is_at_home);
             let left = homes().filter_map(|it| it.idle).map(|idle| lifetime.saturating_sub(idle)).max();

@@ -13,7 +13,7 @@ use super::*;
 use crate::Time;
 use crate::directory::Topology;
 use crate::state::{
-    Command, Entry, RequestId, Seen, Session, SessionOp, ShardState, ShardTime, Usage, Verdict,
+    Command, Entry, RECOVERED_FOR, RequestId, Seen, Session, SessionOp, ShardState, ShardTime, Usage, Verdict,
 };
 
 const TICK: Duration = Duration::from_secs(1);
@@ -144,6 +144,26 @@ fn a_snapshot_stays_until_snapshots_crowd_its_shard_and_eviction_has_ended_a_lat
     use_parent(&mut world);
 
     assert_eq!(world.listed(), BTreeSet::from([parent, crowd]));
+}
+
+#[test]
+fn a_recovered_list_goes_after_its_time_however_much_it_is_used() {
+    let mut world = World::new();
+    let lost = world.create(None);
+    world.retain(&lost, Retention::Pinned);
+    world.run(500);
+    let (id, shard) = (lost.recovered(), shard_of(&lost));
+    world.shards[shard].state = world.shards[shard].state.recovered(2);
+    world.take_over(shard);
+
+    for _ in 0..RECOVERED_FOR.as_secs() {
+        assert_eq!(world.commit(&id, SessionOp::Open), Verdict::Applied);
+        world.touch(&id);
+        world.tick();
+    }
+    world.run(5);
+
+    assert_eq!(world.commit(&id, SessionOp::Open), Verdict::Missing);
 }
 
 #[test]
@@ -437,7 +457,7 @@ impl World {
             // A use that came during the look came after the lifetime had ended.
             let heard = self.used[id].1;
             return assert!(
-                heard >= began || self.now.since(heard) >= record.lifetime().unwrap(),
+                record.is_recovered || heard >= began || self.now.since(heard) >= record.lifetime().unwrap(),
                 "{id} is in use"
             );
         }

@@ -11,6 +11,7 @@ mod known;
 mod links;
 mod pieces;
 mod receipts;
+mod recovered;
 mod session;
 mod sessions;
 mod shared_map;
@@ -34,6 +35,7 @@ pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
 use receipts::Receipts;
+pub use recovered::RECOVERED_FOR;
 pub use session::{Holder, Move, Origin, Session, prefix};
 use sessions::Sessions;
 pub(crate) use usage::lifetime;
@@ -233,8 +235,11 @@ impl ShardState {
                     self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify);
                 // A session that has no record yet may have chains too, and its open may be on the way.
                 let is_freed = op.frees() && matches!(verdict, Verdict::Applied | Verdict::Missing);
-                if is_freed && id.as_chain().is_none() {
+                if is_freed && !id.is_reserved() {
                     self.frees.insert(self.time, id);
+                }
+                if (is_freed || verdict == Verdict::Applied && op.begins_list()) && !id.is_reserved() {
+                    self.sessions.remove(self.stamp, &id.recovered(), notify);
                 }
                 verdict
             }

@@ -49,6 +49,16 @@ impl Receipts {
         writers.chain(&self.readers).map(|(&key, &incarnation)| NodeId { key, incarnation })
     }
 
+    /// The same processes, none of which has written yet.
+    pub(super) fn without_verdicts(&self) -> Self {
+        let mut readers = BTreeMap::new();
+        for NodeId { key, incarnation } in self.processes() {
+            let latest = readers.entry(key).or_insert(incarnation);
+            *latest = incarnation.max(*latest);
+        }
+        Self { accounts: BTreeMap::new(), readers }
+    }
+
     pub(super) fn note_reader(&mut self, Entry { from, command, .. }: &Entry) {
         let has_written =
             || self.accounts.get(&from.key).is_some_and(|it| it.incarnation >= from.incarnation);

@@ -41,6 +41,8 @@ pub struct Session {
     pub origin: Option<Origin>,
     /// When it was last opened, appended to or given a retention, or a later use that has been reported.
     pub used: ShardTime,
+    /// It comes from one backup of a lost shard, and nothing has adopted it. No use lengthens its lifetime.
+    pub is_recovered: bool,
 }
 
 /// A digest of a chain's name and incarnation.
@@ -100,6 +102,7 @@ impl Session {
             origin: None,
             attached_to: None,
             used: ShardTime::default(),
+            is_recovered: false,
         }
     }
 

@@ -75,6 +75,16 @@ impl Sessions {
         }
     }
 
+    /// Frees a record that no request has named, so that the sender is told like any other holder.
+    pub(super) fn remove(&mut self, as_of: Stamp, id: &SessionId, notify: &mut dyn FnMut(NodeId, Notice)) {
+        let Some(session) = self.by_id.get(id) else { return };
+        for node in session.holders.iter().map(|holder| holder.node).chain([session.home]) {
+            notify(node, Notice { session: id.clone(), as_of, change: Change::Freed });
+        }
+        self.chunks = self.chunks.saturating_sub(session.chunks.len());
+        self.by_id.remove(id);
+    }
+
     pub(super) fn set_origin(&mut self, id: &SessionId, origin: Origin) {
         if let Some(session) = self.by_id.get_mut(id) {
             Arc::make_mut(session).origin = Some(origin);
@@ -98,7 +108,7 @@ impl Sessions {
     ) -> Verdict {
         let Some(session) = self.by_id.get_mut(id) else {
             let (chunks, attached_to) = match op {
-                SessionOp::Open | SessionOp::OpenKnowing(_) if id.as_chain().is_none() => (Vec::new(), None),
+                SessionOp::Open | SessionOp::OpenKnowing(_) if !id.is_reserved() => (Vec::new(), None),
                 SessionOp::Create(chunks) => (chunks.clone(), None),
                 SessionOp::CreateAttached(chunks, to) => {
                     (chunks.clone(), Some(Arc::new(AttachedTo::new(now, to))))
@@ -114,6 +124,9 @@ impl Sessions {
         let notify = &mut |node, change| notify(node, Notice { session: id.clone(), as_of: now, change });
         self.chunks = self.chunks.saturating_sub(session.chunks.len());
         let verdict = Edit { session: Arc::make_mut(session), now, from, room, notify }.apply(op);
+        if verdict == Verdict::Applied {
+            Arc::make_mut(session).adopt_by(id, op, time);
+        }
         // A chain is used without being opened. A put that has read it may bring an evicted chunk back, and logs nothing more.
         let reads_chain = id.as_chain().is_some() && *op == SessionOp::Read { hold: true };
         if verdict == Verdict::Applied && (op.is_use() || reads_chain) {

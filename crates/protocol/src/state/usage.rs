@@ -84,11 +84,13 @@ impl Session {
 
     /// Each logged use raises `used`, even if the clock stands still. So [`Seen`] rests on no clock.
     pub(super) fn note_use(&mut self, now: ShardTime) {
+        let now = if self.is_recovered { self.used } else { now };
         self.used = now.max(self.used + Duration::from_micros(1));
     }
 
     pub(super) fn note_usage(&mut self, now: ShardTime, usage: Usage) {
-        if usage.incarnation == self.incarnation && (usage.is_at_home || self.lifetime().is_none()) {
+        let counts = !self.is_recovered && (usage.is_at_home || self.lifetime().is_none());
+        if usage.incarnation == self.incarnation && counts {
             self.used = self.used.max(now.before(usage.ago));
         }
     }

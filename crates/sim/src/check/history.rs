@@ -5,9 +5,10 @@ use std::fmt::Write;
 
 use tensorkeel_core::{NodeId, SessionId, ShardConfig};
 use tensorkeel_protocol::directory::Topology;
-use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, Verdict};
+use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, ShardState, Verdict};
 
 use super::linearize::{Request, linearize};
+use super::reference::Reference;
 use crate::{Promise, Violation};
 
 #[derive(Debug, Clone, Default, Hash)]
@@ -21,6 +22,8 @@ struct Record {
     requests: BTreeMap<(NodeId, RequestId), Request>,
     /// Rises between a question and an answer, so that orders which mean the same are recorded alike.
     clock: u32,
+    /// What each generation has recovered of it, if anything.
+    recovered: BTreeMap<u32, Reference>,
 }
 
 impl History {
@@ -73,8 +76,14 @@ impl History {
         let asked = request.asked;
         for earlier in record.requests.values() {
             let Some((_, answer)) = earlier.answer.as_ref().filter(|(at, _)| *at < asked) else { continue };
-            let was_freed =
-                |listed| answer.verdict == Verdict::Applied && earlier.op == SessionOp::Free(Some(listed));
+            // The backup from which a chain is recovered may have missed its free.
+            let is_recovered =
+                record.recovered.keys().any(|generation| *generation > answer.as_of.generation);
+            let was_freed = |listed| {
+                !is_recovered
+                    && answer.verdict == Verdict::Applied
+                    && earlier.op == SessionOp::Free(Some(listed))
+            };
             Promise::Freed.require(
                 !reply.session.as_ref().is_some_and(|listed| was_freed(listed.incarnation)),
                 || format!("{from:?} was given {session} after {:?} had freed it", earlier.from),
@@ -89,12 +98,26 @@ impl History {
         Ok(())
     }
 
-    /// Each generation of each session begins empty, and must be linearizable.
+    /// A new generation may have no session under its own name, and no record that counts as confirmed.
+    pub(super) fn began_with(&mut self, state: &ShardState) -> Result<(), Violation> {
+        for (id, session) in state.sessions() {
+            Promise::Freed.require(id.is_reserved() && session.is_recovered, || {
+                format!("{id} has outlasted its shard")
+            })?;
+            let record = self.sessions.entry(id.clone()).or_default();
+            record.recovered.insert(state.stamp().generation, Reference::recovered(id, session));
+        }
+        Ok(())
+    }
+
+    /// Each generation of each session begins empty or with what it has recovered, and must be linearizable.
     pub(super) fn check(&self) -> Result<(), Violation> {
         for (session, record) in &self.sessions {
             let answers = record.requests.values().flat_map(|request| &request.answer);
             for generation in answers.map(|(_, reply)| reply.as_of.generation).collect::<BTreeSet<_>>() {
-                if let Err(moment) = linearize(session, record.requests.values(), generation) {
+                let start =
+                    record.recovered.get(&generation).cloned().unwrap_or_else(|| Reference::of(session));
+                if let Err(moment) = linearize(&start, record.requests.values(), generation) {
                     let detail = format!(
                         "no order explains {session} in generation {generation}:{}",
                         record.around(moment)

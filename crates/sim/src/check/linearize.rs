@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use tensorkeel_core::{NodeId, SessionId, Token};
+use tensorkeel_core::{NodeId, Token};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use twox_hash::XxHash3_64;
 
@@ -56,7 +56,7 @@ struct Search<'a> {
 
 /// Fails with the moment of the first answer that no order explains.
 pub(super) fn linearize<'a>(
-    session: &SessionId,
+    start: &Reference,
     requests: impl Iterator<Item = &'a Request>,
     generation: u32,
 ) -> Result<(), u32> {
@@ -83,7 +83,7 @@ pub(super) fn linearize<'a>(
     }
     moves.sort_by_key(|next| next.request.asked);
     let mut search = Search { done: vec![false; moves.len()], moves, visited: BTreeMap::new(), furthest: 0 };
-    if search.explains_the_rest(&Reference::of(session)) { Ok(()) } else { Err(search.furthest) }
+    if search.explains_the_rest(start) { Ok(()) } else { Err(search.furthest) }
 }
 
 impl Move<'_> {

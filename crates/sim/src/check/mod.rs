@@ -18,6 +18,7 @@ use history::History;
 use puts::Puts;
 pub(crate) use survival::Survival;
 use tensorkeel_core::{ChunkId, NodeId, SessionId, Swap};
+use tensorkeel_protocol::state::ShardState;
 
 use crate::host::{Host, Report};
 use crate::store::Store;
@@ -129,6 +130,12 @@ impl Checks {
             self.puts.lost(old);
         }
         let result = self.fencing.issued(old, &swap.new[0]);
+        self.keep(result);
+    }
+
+    /// A lost shard has begun its next generation with `state`.
+    pub(crate) fn began_with(&mut self, state: &ShardState) {
+        let result = self.history.began_with(state);
         self.keep(result);
     }
 

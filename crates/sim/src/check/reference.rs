@@ -23,6 +23,7 @@ struct Live {
     /// Its id, and whether it is frozen.
     moving: Option<(Label, bool)>,
     retention: Retention,
+    is_recovered: bool,
 }
 
 /// The directory picks stamps, so the reference learns each when it is first listed.
@@ -35,6 +36,19 @@ enum Label {
 impl Reference {
     pub(super) fn of(session: &SessionId) -> Self {
         Self { is_chain: session.as_chain().is_some(), ..Self::default() }
+    }
+
+    pub(super) fn recovered(id: &SessionId, record: &Session) -> Self {
+        let live = Live {
+            incarnation: Label::Is(record.incarnation),
+            epoch: Label::Is(record.epoch),
+            home: record.home,
+            blocks: blocks_of(&record.chunks).collect(),
+            moving: None,
+            retention: record.retention,
+            is_recovered: true,
+        };
+        Self { session: Some(live), newest: record.epoch, ..Self::of(id) }
     }
 
     /// Whether `op` may be refused for something that is not part of the session: the link of a chain's key.
@@ -57,6 +71,7 @@ impl Reference {
                 blocks,
                 moving: None,
                 retention: Retention::Evictable,
+                is_recovered: false,
             });
             return Verdict::Applied;
         };
@@ -102,6 +117,10 @@ impl Reference {
             SessionOp::Freeze(id) if is_move(id) => live.moving = Some((Label::Is(*id), true)),
             SessionOp::AbortMove(id) if is_move(id) => live.moving = None,
             _ => return Verdict::Superseded,
+        }
+        let adopts = matches!(op, SessionOp::Open | SessionOp::Create(_) | SessionOp::Append { .. });
+        if let Some(live) = self.session.as_mut().filter(|live| live.is_recovered && adopts) {
+            (live.is_recovered, live.retention) = (false, Retention::Evictable);
         }
         Verdict::Applied
     }

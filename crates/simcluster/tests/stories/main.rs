@@ -19,6 +19,7 @@ mod marks;
 mod overload;
 mod parity;
 mod ranks;
+mod recovered;
 mod scale;
 mod seats;
 mod simulator;

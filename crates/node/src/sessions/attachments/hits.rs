@@ -3,6 +3,8 @@
 //! A hit is confirmed only if the session's shard says that the session stands. One such read vouches for all the chains
 //! that are bound to it and have no anchor. Otherwise the chain's own shard is asked too: it may have been freed, bound anew or detached.
 //! A hit that is neither confirmed nor removed is served, and marked stale.
+//!
+//! A recovered chain is asked about in the same way, since a put may have adopted it.
 
 use foldhash::HashMap;
 use futures::stream::{self, StreamExt};
@@ -45,6 +47,11 @@ impl Sessions {
         let attached = self.holdings.attached.borrow();
         let mut chains = attached.chains.get(&chunk).into_iter().flatten();
         chains.try_fold(false, |is_stale, chain| Some(!*known.chains.get(chain)? || is_stale))
+    }
+
+    /// Whether a recovered chain here lists `chunk`.
+    pub(crate) fn is_recovered_hit(&self, chunk: ChunkId) -> bool {
+        self.attached_chains(chunk).iter().any(|chain| self.is_recovered(chain))
     }
 
     /// Asks about the attached chains of `chunks`, and removes the copies of those that must no longer be served.
@@ -146,7 +153,9 @@ impl AttachedChunks {
                 }
             }
         }
-        if let Some(copy) = copy.filter(|copy| copy.attached_to().is_some()) {
+        if let Some(copy) = copy
+            .filter(|copy| copy.attached_to().is_some() || copy.is_recovered() && chain.as_chain().is_some())
+        {
             let chunks = Vec::from_iter(copy.chunks().iter().map(|held| held.chunk.id));
             chunks.iter().for_each(|chunk| self.chains.entry(*chunk).or_default().push(chain.clone()));
             self.chunks.insert(chain.clone(), chunks);

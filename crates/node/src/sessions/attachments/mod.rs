@@ -83,7 +83,7 @@ impl Sessions {
         put_for: Option<Arc<PutFor>>,
         deadline: Instant,
     ) -> Result<bool> {
-        if self.attachment_of(chain).is_none() {
+        if self.attachment_of(chain).is_none() && !self.is_recovered(chain) {
             return Ok(true);
         }
         self.tell(chain, SessionOp::Share(put_for), deadline).await?;

@@ -110,9 +110,9 @@ struct Mark {
 }
 
 impl RecordKey {
-    /// That of a session or a chain.
+    /// That of a session or a chain. A recovered list has its session's, so its holders notice no change.
     pub fn of(session: &SessionId) -> Self {
-        Self(session.as_chain().unwrap_or_else(|| session.hash_key()).0)
+        Self(session.reserved_key().unwrap_or_else(|| session.hash_key()).0)
     }
 
     fn slot(self) -> Slot {

@@ -208,6 +208,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         ref attached_to,
         origin,
         used,
+        is_recovered,
     } = *session;
     // A stop has written every state, which is then like any other chunk.
     for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in, cut, is_state: _ } in chunks {
@@ -256,6 +257,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         attached_to: attached_to.as_deref().map(|to| store_attachment(writer, to)),
         origin: origin.map_or(0, Origin::get),
         used: used.0,
+        is_recovered,
     };
     writer.part.sessions.push(session);
 }
@@ -295,6 +297,7 @@ fn load_session(
         attached_to: stored.attached_to.map(|to| load_attachment(to, namespaces)).transpose()?,
         origin: NonZeroU64::new(stored.origin).map(Origin),
         used: ShardTime(stored.used),
+        is_recovered: stored.is_recovered,
     };
     let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;
     Ok((SessionId { name, namespace: entry(namespaces, stored.namespace)? }, session))

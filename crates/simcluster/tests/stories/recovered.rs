@@ -1,0 +1,257 @@
+//! A shard that loses its owner and a backup recovers the other backup's lists, and confirms none of them.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use tensorkeel_client::{Blocks, Error, Key};
+use tensorkeel_core::{KeyId, Name, NodeKey, SessionId, Slot};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
+
+/// A cluster, and one of its shards that is to be lost.
+struct Scene {
+    sim: Sim,
+    slots: (Slot, Slot),
+    /// The owner and its backups.
+    group: Vec<usize>,
+    /// The other hosts.
+    others: Vec<usize>,
+}
+
+impl Scene {
+    async fn start(shape: Shape) -> Result<Self> {
+        let sim = Sim::start(shape.arg("--spare-copies=never")).await;
+        let shard = sim.client(0).map().await?.shards[0].clone();
+        let host =
+            |node| sim.running().into_iter().find(|host| NodeKey::of(&sim.client(*host).node()) == node);
+        let group = Vec::from_iter(shard.members().filter_map(|node| host(node.key)));
+        let others = sim.running().into_iter().filter(|host| !group.contains(host)).collect();
+        Ok(Self { sim, slots: (shard.shard.0, shard.last), group, others })
+    }
+
+    fn covers(&self, slot: Slot) -> bool {
+        (self.slots.0..=self.slots.1).contains(&slot)
+    }
+
+    /// Names of sessions in the shard.
+    fn names<const N: usize>(&self) -> [String; N] {
+        let namespace = self.sim.cache(0).namespace().clone();
+        let slot =
+            |name: &str| SessionId { name: Name::new(name).unwrap(), namespace: namespace.clone() }.slot();
+        let mut names = (0..).map(|number| format!("agent-{number}")).filter(|name| self.covers(slot(name)));
+        std::array::from_fn(|_| names.next().unwrap())
+    }
+
+    /// A hundred blocks from about `from` on, whose chain would be in the shard.
+    fn chain(&self, from: u64) -> Range<u64> {
+        let slot = |number| KeyId::of(self.sim.cache(0).namespace(), key(number).as_bytes()).slot();
+        let first = (from..).find(|number| self.covers(slot(*number))).unwrap();
+        first..first + 100
+    }
+
+    /// The owner and its first backup die together, and come back with nothing.
+    async fn lose(&self) -> Result<()> {
+        self.group[..2].iter().for_each(|host| self.sim.kill(*host));
+        self.sim.heal();
+        self.sim.rest(2).await;
+        for host in &self.group[..2] {
+            self.sim.wipe_drives(*host)?;
+            self.sim.restart(*host);
+        }
+        self.sim.ready().await?;
+        self.sim.rest(3).await;
+        Ok(())
+    }
+
+    /// How many of the blocks `host` gives by their keys, and whether they are stale.
+    async fn found(&self, host: usize, numbers: &Range<u64>) -> Result<(u32, bool)> {
+        Ok(checked(&self.sim.cache(host).resolve(&keys(numbers)).await?, numbers.start))
+    }
+
+    fn is_on_drives(&self, numbers: &Range<u64>) -> bool {
+        let on = |host| self.sim.blocks_on_drives(host).unwrap().range(numbers.clone()).next().is_some();
+        self.sim.running().into_iter().any(on)
+    }
+}
+
+fn with_two_parities() -> Shape {
+    Shape::with_drives(6).arg("--cache-stripe=2+2")
+}
+
+fn keys(numbers: &Range<u64>) -> Vec<Key> {
+    numbers.clone().map(key).collect()
+}
+
+fn checked(view: &Blocks, first: u64) -> (u32, bool) {
+    for (at, (_, bytes)) in (0..).zip(blocks(first..first + u64::from(view.len()))) {
+        assert_eq!(view.bytes(at), Some(bytes));
+    }
+    (view.len(), view.stale())
+}
+
+#[test]
+fn a_turn_adopts_its_recovered_list_without_writing_it_again() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let Scene { sim, group, others, .. } = &scene;
+        let names = scene.names::<3>();
+        // The home dies too, or lives and has the next turn, or lives while another host has that.
+        let hosts = [(group[0], others[0]), (others[1], others[1]), (others[1], others[2])];
+        let conversations = || names.iter().zip(hosts).zip([0..100, 1000..1100, 2000..2100]);
+        for ((name, (home, _)), numbers) in conversations() {
+            let session = sim.cache(home).open(name).await?;
+            session.append(blocks(numbers.start..numbers.start + 30)).await?;
+            session.append(blocks(numbers.start + 30..numbers.end)).await?;
+        }
+        sim.rest(5).await;
+
+        scene.lose().await?;
+        sim.rest(60).await;
+
+        assert_eq!(sim.cache(0).sessions().await?.len(), 0);
+        let adoption = async || {
+            for ((name, (_, host)), numbers) in conversations() {
+                assert!(matches!(sim.cache(host).read(name).await, Err(Error::Miss(_))));
+                assert_eq!(scene.found(group[2], &numbers).await?, (100, true));
+                let (turn, prompt) =
+                    (sim.cache(host).turn(name).await?, keys(&(numbers.start..numbers.end + 1)));
+                assert_eq!(turn.session().context("it fell back")?.len(), 0);
+                assert_eq!(turn.prefix_len(&prompt).await?, 100);
+                assert_eq!(checked(&turn.resolve(&prompt[..]).await?, numbers.start), (100, true));
+                turn.append(100, blocks(numbers.end..numbers.end + 1)).await?;
+            }
+            sim.rest(150).await;
+            anyhow::Ok(())
+        };
+        let work = sim.work_during(async { adoption().await.unwrap() }).await;
+
+        assert!(work.disk_written_bytes < 100 * 4096, "{work:?}");
+        sim.flush_memory().await?;
+        for ((name, _), numbers) in conversations() {
+            assert_eq!(checked(&sim.cache(group[1]).read(name).await?, numbers.start), (101, false));
+            assert_eq!(scene.found(group[2], &numbers).await?, (100, false));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn without_drives_the_home_keeps_the_bytes_of_a_recovered_list() {
+    story(async || {
+        let scene = Scene::start(Shape::in_memory(5)).await?;
+        let (Scene { sim, others, .. }, [name]) = (&scene, scene.names());
+        let old = sim.cache(others[0]).open(&name).await?;
+        old.append(blocks(0..100)).await?;
+        sim.rest(1).await;
+
+        scene.lose().await?;
+        scene.lose().await?;
+
+        assert!(matches!(old.append(blocks(100..101)).await, Err(Error::Moved(_))));
+        let turn = sim.cache(others[1]).turn(&name).await?;
+        let (mut stream, mut given) = (turn.stream(keys(&(0..101))), 0);
+        while let Some(batch) = stream.next().await? {
+            assert!(batch.is_empty() || checked(&batch, given).1);
+            given += u64::from(batch.len());
+        }
+        turn.adopt().await?;
+        drop((stream, turn));
+        assert_eq!(checked(&sim.cache(others[1]).read(&name).await?, 0), (100, false));
+
+        sim.cache(0).free(&name).await?;
+        sim.rest(2).await;
+        for host in sim.running() {
+            assert_eq!(sim.client(host).status().await?.used_bytes, 0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_recovered_chain_is_stale_until_a_put_goes_on_from_it() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let Scene { sim, group, others, .. } = &scene;
+        // It is extended away from a dead home, or at home, or branched from.
+        let chains = [
+            (group[0], scene.chain(0), 100),
+            (others[0], scene.chain(5000), 100),
+            (others[1], scene.chain(10_000), 64),
+        ];
+        for (host, numbers, _) in &chains {
+            sim.cache(*host).put(blocks(numbers.clone())).await?;
+        }
+        sim.rest(5).await;
+
+        scene.lose().await?;
+
+        for (_, numbers, kept) in &chains {
+            assert_eq!(scene.found(others[2], numbers).await?, (100, true));
+            let new = numbers.end + 100..numbers.end + 101;
+            let prompt = [keys(&(numbers.start..numbers.start + kept)), keys(&new)].concat();
+            assert!(sim.cache(others[0]).resolve(&prompt).await?.stale());
+            sim.cache(others[0]).put(blocks(new)).await?;
+            for host in others {
+                let view = sim.cache(*host).resolve(&prompt).await?;
+                assert_eq!((view.missed(), view.stale()), (0, false));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn frees_and_drops_remove_what_was_recovered_from_the_drives_too() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let (Scene { sim, others, .. }, [early, late, dropped]) = (&scene, scene.names());
+        let (cache, chain) = (sim.cache(others[0]), scene.chain(5000));
+        for (name, numbers) in [(&early, 0..100), (&late, 1000..1100), (&dropped, 2000..2100)] {
+            cache.open(name).await?.append(blocks(numbers)).await?;
+        }
+        cache.put(blocks(chain.clone())).await?;
+        sim.rest(5).await;
+
+        cache.free(&early).await?;
+        scene.lose().await?;
+
+        assert_eq!(scene.found(others[1], &(0..100)).await?, (0, false));
+        assert_eq!(sim.cache(others[1]).turn(&early).await?.resolve(&keys(&(0..100))[..]).await?.len(), 0);
+        let rest = [1000..1100, 2000..2100, chain];
+        for numbers in &rest {
+            assert_eq!(scene.found(others[1], numbers).await?, (100, true));
+        }
+        sim.cache(others[2]).free(&late).await?;
+        assert_eq!(scene.found(others[1], &rest[0]).await?, (0, false));
+        sim.cache(others[2]).drop_all().await?;
+        for numbers in &rest {
+            assert_eq!(scene.found(others[1], numbers).await?, (0, false));
+        }
+        sim.rest(120).await;
+        sim.eventually(async || Ok(ensure!(!scene.is_on_drives(&(0..u64::MAX))))).await
+    });
+}
+
+#[test]
+fn a_free_that_the_lone_backup_has_missed_leaves_no_confirmed_list() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let (Scene { sim, group, others, .. }, [name]) = (&scene, scene.names());
+        sim.cache(group[0]).open(&name).await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+        sim.harm_links(&group[..1], &group[2..], LinkFault::Cut);
+
+        sim.cache(others[0]).free(&name).await?;
+        scene.group[..2].iter().for_each(|host| sim.lose_power(*host));
+        scene.lose().await?;
+
+        let cache = sim.cache(others[0]);
+        assert!(matches!(cache.read(&name).await, Err(Error::Miss(_))));
+        assert!(matches!(cache.fork(&name, "child", None).await, Err(Error::Miss(_))));
+        assert_eq!(cache.open(&name).await?.len(), 0);
+        assert_eq!(scene.found(others[0], &(0..100)).await?, (100, true));
+        let reserved =
+            SessionId { name: Name::new(&name)?, namespace: cache.namespace().clone() }.recovered();
+        assert!(matches!(cache.read(reserved.name.as_str()).await, Err(Error::Invalid(_))));
+        Ok(())
+    });
+}
