@@ -69,11 +69,25 @@ A fallen-back put on a host without a copy of the session was bound to the first
 Only the third was built. A free costs no message more, and 8 bytes on each of three replicas for ten to twenty minutes. A shard keeps at most 128 KiB of them.
 The price is a miss: if a name is used again within that time and a turn of it then falls back on a host without a copy, that turn's blocks go when the shard is back.
 
+## Forgetting frees
+
+A free that had been forgotten stopped no adoption. So the blocks stayed if their own shard was out of reach for twenty minutes, and their host had died.
+
+| option | verdict |
+|---|---|
+| Remember for ever | A leak of its own |
+| The next session's record notes that its name had been freed | It misses a name that is opened only after the forgetting |
+| Free every chain that has been unbound for ten minutes | The chain's shard counts no time while it has no owner, which is this very case |
+| The put carries the last position that its host has heard from the session's shard, and the shard keeps the position of the last free that it has forgotten | Chosen. It compares two positions of one log, and no clocks |
+
+It costs a node one map entry for each shard, written with each reply. A put whose host has had no answer from that shard since a forgotten free now loses its blocks when the shard is back, which is a miss.
+A long outage would have made that the rule, since the first entry after it forgot both batches. It now forgets one.
+
+`unbound_blocks_are_not_adopted_after_the_free_has_been_forgotten` was expected to fail, and passes. It now opens the name after the forgetting, which is the harder case.
+
 ## What is left
 
-- A free that has been forgotten stops no adoption. So the blocks stay if their own shard is out of reach for that long, and their host has died. Remembering for ever is a leak of its own.
-  Freeing every chain that has been unbound for ten minutes would mend most of it, and would make all conversations compute again at once after a long outage. It was not built.
-  By reading, a free is also forgotten if the session's shard is lost before the next sweep.
+- A shard that is lost with all three members forgets its frees, and keeps no position of them. Refusing all unbound chains then would cost every conversation that began during the outage its whole prompt.
 - Chains that 765fa00e has stored have no name to ask about. They keep their links, and a hit asks their own shard.
 
 The checker used to forbid `stale` on any search by keys. It now allows that where some of the blocks were put by a turn.

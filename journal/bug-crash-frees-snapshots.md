@@ -23,7 +23,10 @@ The mistake was to take a shortage of bytes as the reason. Freeing such a fork g
 | Free any idle one while snapshots crowd the shard | Young records are looked at most often, so they would go first |
 | The same, but only those that eviction has overtaken | Chosen |
 
-The threshold is a sixteenth of a shard: 262,144 entries, or 1,000 forks of a prompt of 250 chunks, in each shard. A cluster that never evicts frees none, as before.
+The first threshold was a sixteenth of a shard: 262,144 entries. That still freed snapshots in a shard which was 94% empty, and so had nothing to gain.
+They now go only while they are what leaves the shard under a quarter of its room: about 12,500 forks of a prompt of 250 chunks, in each shard. A cluster that never evicts frees none, as before.
+Some such point must exist. A shard is finite, and forks can be abandoned without end, so it must at last either refuse live conversations' appends or evict. Sharing the forks' lists would only move the point. A pin keeps a snapshot beyond it.
+The quarter is reasoned and not measured: a record is looked at only as its age doubles, so eviction lags.
 Sessions without any block keep the earlier rule, since they have nothing to lose.
 
 **Tests.** `a_snapshot_stays_when_a_crash_and_no_eviction_has_ended_a_later_session` failed without the first fix, and `a_snapshot_stays_while_eviction_ends_later_sessions` fails without the second.

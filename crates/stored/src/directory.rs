@@ -98,6 +98,15 @@ pub struct Shard {
     /// Its time when the recent batch was begun.
     #[prost(uint64, tag = "16")]
     pub recent_frees_since: u64,
+    /// The position of the last free.
+    #[prost(message, optional, tag = "17")]
+    pub recent_frees_until: Option<Stamp>,
+    /// That of the last before the recent batch.
+    #[prost(message, optional, tag = "18")]
+    pub earlier_frees_until: Option<Stamp>,
+    /// That of the last which is in neither batch.
+    #[prost(message, optional, tag = "19")]
+    pub forgotten_frees_until: Option<Stamp>,
 }
 
 /// One process.
@@ -258,6 +267,9 @@ pub struct AttachedTo {
     /// and 31 bits of the id of the chunk in which the last of those was appended.
     #[prost(uint32, tag = "7")]
     pub anchor_chunk: u32,
+    /// A position in the session's shard which the last put is known to have followed.
+    #[prost(message, optional, tag = "8")]
+    pub put_after: Option<Stamp>,
 }
 
 /// Chunks in columns, which need no tag for each chunk. A column that is added later is empty in earlier files.

@@ -17,7 +17,7 @@ use std::rc::Rc;
 
 use foldhash::HashMap;
 use tensorkeel_catalog::{Catalog, Update};
-use tensorkeel_core::{Error, NodeId, Result, ShardConfig, Slot};
+use tensorkeel_core::{Error, NodeId, Result, ShardConfig, ShardId, Slot, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
 use tensorkeel_protocol::shedding::RoundTrips;
@@ -45,7 +45,9 @@ pub(crate) struct Directory {
     clock: Clock,
     links: Rc<Links>,
     catalog: Catalog,
-    waiting: RefCell<HashMap<RequestId, OnReply>>,
+    waiting: RefCell<HashMap<RequestId, (Slot, OnReply)>>,
+    /// The position of each shard's last reply.
+    heard: RefCell<HashMap<ShardId, Stamp>>,
     listeners: RefCell<Vec<Listener>>,
     refusals: Refusals,
     /// Members without shards that answer no pings. No takeover tells of their deaths.
@@ -84,6 +86,7 @@ impl Directory {
             links,
             catalog,
             waiting: RefCell::default(),
+            heard: RefCell::default(),
             listeners: RefCell::default(),
             refusals: Refusals::default(),
             silent: RefCell::default(),
@@ -142,6 +145,12 @@ impl Directory {
         self.round_trips.set(round_trips);
     }
 
+    /// A position that the shard of `slot` is known to have passed.
+    pub(crate) fn last_heard(&self, slot: Slot) -> Stamp {
+        let shard = self.machine().topology().shard_at(slot).map(|it| it.shard);
+        shard.and_then(|shard| self.heard.borrow().get(&shard).copied()).unwrap_or_default()
+    }
+
     pub(crate) fn listen(&self, listener: impl Fn(&News) + 'static) {
         self.listeners.borrow_mut().push(Box::new(listener));
     }
@@ -187,7 +196,7 @@ impl Directory {
         let asked = Instant::now();
         let id = self.machine.borrow_mut().submit(self.clock.time(asked), slot, command);
         let answer = |reply: Reply| drop(sender.send((reply.verdict, on_reply(reply))));
-        self.waiting.borrow_mut().insert(id, Box::new(answer));
+        self.waiting.borrow_mut().insert(id, (slot, Box::new(answer)));
         self.carry_out();
         if let Some(Ok((verdict, outcome))) = self.wait_on(slot, deadline, receiver).await {
             self.note_round_trip(asked);
@@ -221,8 +230,11 @@ impl Directory {
             match action {
                 Action::Send(to, message) => self.links.send(to, Channel::Directory, &message),
                 Action::Answer(id, reply) => {
-                    let on_reply = self.waiting.borrow_mut().remove(&id);
-                    on_reply.expect("every open request has a caller")(reply);
+                    let caller = self.waiting.borrow_mut().remove(&id);
+                    let (slot, on_reply) = caller.expect("every open request has a caller");
+                    let shard = self.machine().topology().shard_at(slot).map(|it| it.shard);
+                    self.heard.borrow_mut().extend(shard.map(|shard| (shard, reply.as_of)));
+                    on_reply(reply);
                 }
                 Action::Notice(notice) => self.announce(&News::Notice(notice)),
                 Action::Recheck(config) => self.announce(&News::Recheck(config)),

@@ -21,8 +21,9 @@ use crate::state::{MAX_ENTRIES, Session, ShardState, ShardTime, prefix};
 const FIRST_LOOK: Duration = Duration::from_secs(600);
 /// A namespace that has lost no session to eviction for this long is forgotten.
 const HORIZON_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
-/// So many of a shard's entries may be those of snapshots, which are forks that have appended nothing, before any is evicted.
-pub(super) const SNAPSHOT_ENTRIES: usize = MAX_ENTRIES / 16;
+/// Snapshots, which are forks that have appended nothing, are evicted only to keep this much room in their shard.
+/// A record is looked at only as its age doubles, so that must begin well before appends would be refused.
+pub(super) const SPARE_ENTRIES: usize = MAX_ENTRIES / 4;
 
 /// One shard's.
 #[derive(Debug, Clone)]
@@ -39,8 +40,8 @@ pub struct Collector {
     outages: BTreeMap<NodeId, (u32, Stamp)>,
     /// The latest use of any named session that eviction has ended in each namespace, and when that was noted.
     horizons: BTreeMap<Namespace, (ShardTime, Time)>,
-    /// How many entries its unpinned snapshots had at the last pass.
-    snapshot_entries: usize,
+    /// At the last pass, its unpinned snapshots were what left it short of room.
+    is_crowded: bool,
     last_pass: Option<(Time, ShardTime, Stamp)>,
     /// The processes that the shard knew of then.
     lives: BTreeSet<NodeId>,
@@ -60,6 +61,7 @@ pub struct Pass {
     evicted: BTreeSet<Slot>,
     deaths: BTreeMap<NodeId, Time>,
     least_slack: Option<Duration>,
+    room: usize,
     snapshot_entries: usize,
 }
 
@@ -99,7 +101,7 @@ impl Collector {
             deaths,
             outages,
             horizons,
-            snapshot_entries: 0,
+            is_crowded: false,
             last_pass,
             lives,
             reach,
@@ -156,7 +158,17 @@ impl Collector {
             restarted.extend(self.lives.difference(&known).filter(|node| hosts.contains(&node.key)));
         }
         let (evicted, deaths) = (std::mem::take(&mut self.evicted), BTreeMap::new());
-        Pass { now, time, before, restarted, evicted, deaths, least_slack: None, snapshot_entries: 0 }
+        Pass {
+            now,
+            time,
+            before,
+            restarted,
+            evicted,
+            deaths,
+            least_slack: None,
+            room: state.room(),
+            snapshot_entries: 0,
+        }
     }
 
     /// Shows the pass one record.
@@ -205,7 +217,8 @@ impl Collector {
 
     /// Ends it. Returns by how much the time in the shard's log may lag, which is what a takeover adds to a lifetime.
     pub fn end_pass(&mut self, pass: Pass) -> Duration {
-        (self.deaths, self.snapshot_entries) = (pass.deaths, pass.snapshot_entries);
+        self.is_crowded = (pass.room..pass.room + pass.snapshot_entries).contains(&SPARE_ENTRIES);
+        self.deaths = pass.deaths;
         pass.least_slack.unwrap_or(Duration::MAX)
     }
 
@@ -284,7 +297,7 @@ impl Collector {
             None => prefix(record.chunks.iter().copied(), record.inherited).count(),
         };
         let is_overtaken = idle >= self.forget_lost_after
-            && (id.as_chain().is_some() || !is_snapshot(record) || self.snapshot_entries > SNAPSHOT_ENTRIES)
+            && (id.as_chain().is_some() || !is_snapshot(record) || self.is_crowded)
             && self.horizons.get(&id.namespace).is_some_and(|(used, _)| *used > record.used);
         match () {
             () if record.retention == Retention::Pinned && !is_orphan => None,

@@ -13,7 +13,8 @@ use super::*;
 use crate::Time;
 use crate::directory::Topology;
 use crate::state::{
-    Command, Entry, RECOVERED_FOR, RequestId, Seen, Session, SessionOp, ShardState, ShardTime, Usage, Verdict,
+    Command, Entry, MAX_ENTRIES, RECOVERED_FOR, RequestId, Seen, Session, SessionOp, ShardState, ShardTime,
+    Usage, Verdict,
 };
 
 const TICK: Duration = Duration::from_secs(1);
@@ -140,7 +141,12 @@ fn a_snapshot_stays_until_snapshots_crowd_its_shard_and_eviction_has_ended_a_lat
     let (crowd, chunk) = (world.name(), ChunkRef::bare(ChunkId(Digest::from(0)), 1, 1));
     assert_eq!(shard_of(&crowd), shard_of(&fork));
     world.memory.insert(chunk.id);
-    world.commit(&crowd, SessionOp::Create(vec![chunk; collector::SNAPSHOT_ENTRIES]));
+    world.commit(&crowd, SessionOp::Create(vec![chunk; MAX_ENTRIES / 2]));
+    use_parent(&mut world);
+    assert!(world.listed().contains(&fork));
+    world.free(&crowd);
+    world.commit(&crowd, SessionOp::Create(vec![chunk; MAX_ENTRIES - collector::SPARE_ENTRIES]));
+    (0..3).for_each(|_| use_parent(&mut world));
     use_parent(&mut world);
 
     assert_eq!(world.listed(), BTreeSet::from([parent, crowd]));

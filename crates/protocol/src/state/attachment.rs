@@ -5,7 +5,7 @@
 //!
 //! A put that cannot reach the session's shard leaves the chain unbound, or bound as it was. An unbound chain is bound to the
 //! first session of that name that is seen. So is one whose session was lost with its shard, since the next turn may want it.
-//! But it goes if that name has been [freed lately](super::frees), since nothing tells whether the put came before that.
+//! But it goes if that name [may have been freed](super::frees) since the put.
 //!
 //! A chain with an [`Anchor`] also ends once its session no longer has the blocks that it follows.
 
@@ -23,6 +23,8 @@ pub struct AttachedTo {
     pub name: Option<SessionId>,
     /// Where in the session's shard it is bound.
     pub bound_at: Option<Stamp>,
+    /// A position in that shard which the last put is known to have followed.
+    pub put_after: Stamp,
     /// When a put for that name last relied on the chain, in the chain's own shard.
     pub renewed: Stamp,
     /// The blocks that it follows, if it is a hybrid's state.
@@ -45,6 +47,8 @@ pub struct PutFor {
     pub session: SessionId,
     /// A position in its shard's log at which it stood.
     pub stood_at: Option<Stamp>,
+    /// The last position in that log of which the put's node has heard.
+    pub heard: Stamp,
     /// See [`AttachedTo::anchor`].
     pub anchor: Option<Anchor>,
 }
@@ -78,11 +82,12 @@ impl AttachedTo {
     /// Stands for any position in [`SessionOp::Stands`].
     pub const EVER: Stamp = Stamp { generation: u32::MAX, index: u64::MAX };
 
-    pub(super) fn new(now: Stamp, PutFor { session, stood_at, anchor }: &PutFor) -> Self {
+    pub(super) fn new(now: Stamp, PutFor { session, stood_at, heard, anchor }: &PutFor) -> Self {
         Self {
             session: session.hash_key(),
             name: Some(session.clone()),
             bound_at: *stood_at,
+            put_after: *heard,
             renewed: now,
             anchor: *anchor,
         }
@@ -92,8 +97,9 @@ impl AttachedTo {
     pub(super) fn shared(&self, now: Stamp, with: Option<&PutFor>) -> Option<Self> {
         let renewed = Self::new(now, with?);
         let bound_at = renewed.bound_at.max(self.bound_at);
+        let put_after = renewed.put_after.max(self.put_after);
         let anchor = self.anchor.and(renewed.anchor);
-        (renewed.session == self.session).then_some(Self { bound_at, anchor, ..renewed })
+        (renewed.session == self.session).then_some(Self { bound_at, put_after, anchor, ..renewed })
     }
 
     /// Where it is bound, unless the session's shard, which has come to `now`, has been lost since.
@@ -113,7 +119,7 @@ impl AttachedTo {
 
     /// What to ask the session's shard.
     pub fn question(&self) -> SessionOp {
-        SessionOp::Keeps(self.bound_at, self.anchor)
+        SessionOp::Keeps { bound_at: self.bound_at, put_after: self.put_after, anchor: self.anchor }
     }
 
     /// What to tell the chain's shard after that answer. An unbound chain waits for its session, unless that `must_exist`.

@@ -65,7 +65,7 @@ impl Command {
     pub fn is_read(&self) -> bool {
         matches!(
             self,
-            Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps(..))
+            Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps { .. })
                 | Self::Used(_)
                 | Self::Describe(..)
         )
@@ -138,8 +138,15 @@ pub enum SessionOp {
     /// Changes nothing, and lists nothing. It is applied if the session that stood at this position still does.
     Stands(Stamp),
     /// The same for a chain that is bound to this position, if to any. It is a conflict if the chain is unbound and the
-    /// name has been freed lately. It is superseded if the session has lost the chain's anchor.
-    Keeps(Option<Stamp>, Option<Anchor>),
+    /// name may have been freed since its put. It is superseded if the session has lost the chain's anchor.
+    Keeps {
+        /// See [`super::AttachedTo::bound_at`].
+        bound_at: Option<Stamp>,
+        /// See [`super::AttachedTo::put_after`].
+        put_after: Stamp,
+        /// See [`super::AttachedTo::anchor`].
+        anchor: Option<Anchor>,
+    },
     /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
@@ -198,7 +205,7 @@ impl SessionOp {
             | Self::AbortMove(_)
             | Self::FreeAttached(..)
             | Self::Stands(_)
-            | Self::Keeps(..) => false,
+            | Self::Keeps { .. } => false,
             _ => true,
         }
     }

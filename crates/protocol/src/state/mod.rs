@@ -225,8 +225,9 @@ impl ShardState {
             {
                 Verdict::Conflict
             }
-            Command::Session(id, SessionOp::Keeps(bound_at, _))
-                if attachment::binding(*bound_at, self.stamp).is_none() && self.frees.contains(id) =>
+            Command::Session(id, SessionOp::Keeps { bound_at, put_after, .. })
+                if attachment::binding(*bound_at, self.stamp).is_none()
+                    && self.frees.may_have_freed(id, *put_after) =>
             {
                 Verdict::Conflict
             }
@@ -236,7 +237,7 @@ impl ShardState {
                 // A session that has no record yet may have chains too, and its open may be on the way.
                 let is_freed = op.frees() && matches!(verdict, Verdict::Applied | Verdict::Missing);
                 if is_freed && !id.is_reserved() {
-                    self.frees.insert(self.time, id);
+                    self.frees.insert((self.stamp, self.time), id);
                 }
                 if (is_freed || verdict == Verdict::Applied && op.begins_list()) && !id.is_reserved() {
                     self.sessions.remove(self.stamp, &id.recovered(), notify);
@@ -280,7 +281,8 @@ impl ShardState {
         }
     }
 
-    fn room(&self) -> usize {
+    /// How many more entries it may list.
+    pub(crate) fn room(&self) -> usize {
         MAX_ENTRIES.saturating_sub(self.entries().saturating_add(self.sessions.chunks()))
     }
 

@@ -26,6 +26,7 @@ impl ShardState {
             time: self.time,
             receipts: self.receipts.without_verdicts(),
             frees: self.frees.clone(),
+            keys: self.keys.clone(),
             ..Self::empty(generation)
         };
         for (id, record) in self.sessions().filter(|(_, record)| record.len > 0) {

@@ -175,7 +175,7 @@ impl Edit<'_> {
                 }
             }
             SessionOp::Stands(at) if session.incarnation <= *at => {}
-            SessionOp::Keeps(at, anchor)
+            SessionOp::Keeps { bound_at: at, anchor, .. }
                 if at.is_none_or(|at| session.incarnation <= at)
                     && anchor.is_none_or(|it| it.holds_in(&session.chunks)) => {}
             SessionOp::Replace(replacement) => return self.replace(replacement),
@@ -200,7 +200,7 @@ impl Edit<'_> {
             SessionOp::Free(_)
             | SessionOp::Expire(_)
             | SessionOp::Stands(_)
-            | SessionOp::Keeps(..)
+            | SessionOp::Keeps { .. }
             | SessionOp::Retain(..)
             | SessionOp::Settle(_)
             | SessionOp::Freeze(_)

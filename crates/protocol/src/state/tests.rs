@@ -64,18 +64,21 @@ fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_tha
     assert_eq!(shard.chunks(), [chunk(1, 1)]);
 }
 
+fn keeps(bound_at: Option<Stamp>) -> SessionOp {
+    SessionOp::Keeps { bound_at, put_after: Stamp::default(), anchor: None }
+}
+
 #[test]
 fn a_free_is_remembered_through_a_handover_and_ends_only_unbound_chains() {
     let (mut shard, first) = Shard::with_session(&[]);
     let lost = Some(Stamp { generation: 0, index: 9 });
-    assert_eq!(shard.ask(B, 0, SessionOp::Keeps(None, None)).verdict, Verdict::Applied);
+    assert_eq!(shard.ask(B, 0, keeps(None)).verdict, Verdict::Applied);
 
     shard.ask(A, 2, SessionOp::Free(Some(first)));
     shard.state = shard.state.into_pieces().0;
     let second = shard.ask(A, 3, SessionOp::Open).as_of;
 
-    let verdicts =
-        [None, lost, Some(first), Some(second)].map(|at| shard.ask(B, 0, SessionOp::Keeps(at, None)).verdict);
+    let verdicts = [None, lost, Some(first), Some(second)].map(|at| shard.ask(B, 0, keeps(at)).verdict);
     assert_eq!(verdicts, [Verdict::Conflict, Verdict::Conflict, Verdict::Superseded, Verdict::Applied]);
 }
 
@@ -83,17 +86,21 @@ fn a_free_is_remembered_through_a_handover_and_ends_only_unbound_chains() {
 fn a_free_is_remembered_for_its_time_and_count_and_at_most_for_twice_those() {
     use frees::{REMEMBERED_FOR, REMEMBERED_NAMES};
     let name = |number: usize| SessionId { name: Name::new(&number.to_string()).unwrap(), ..session() };
+    let at = |index: usize| Stamp { generation: 1, index: index as u64 };
     for (pause, kept) in [(REMEMBERED_FOR / 10, 10), (Default::default(), REMEMBERED_NAMES)] {
         let (mut frees, mut now) = (Frees::default(), ShardTime(7));
         for number in 0..5 * kept {
             now = now + pause;
             frees.expire(now);
-            frees.insert(now, &name(number));
-            assert!(frees.contains(&name(number.saturating_sub(kept))));
-            assert!(number < 2 * kept || !frees.contains(&name(number - 2 * kept)));
+            frees.insert((at(number + 1), now), &name(number));
+            for earlier in [number / 5, number.saturating_sub(kept), number.saturating_sub(2 * kept)] {
+                assert!(frees.may_have_freed(&name(earlier), at(earlier)));
+            }
+            assert!(!frees.may_have_freed(&session(), at(number.saturating_sub(kept))));
+            assert!(frees.recent.len() + frees.earlier.len() <= 2 * kept);
         }
-        frees.expire(now + 2 * REMEMBERED_FOR);
-        assert!(!frees.contains(&name(5 * kept - 1)));
+        (1..=2).for_each(|batches| frees.expire(now + batches * REMEMBERED_FOR));
+        assert_eq!(frees.recent.len() + frees.earlier.len(), 0);
     }
 }
 

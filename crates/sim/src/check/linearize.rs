@@ -183,7 +183,7 @@ impl Search<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{Incarnation, Name, Namespace, NodeKey, Stamp};
+    use tensorkeel_core::{Incarnation, Name, Namespace, NodeKey, SessionId, Stamp};
 
     use super::*;
 
@@ -202,7 +202,11 @@ mod tests {
         // The session is missing at 2 and there at 4, so the unanswered open must have come between them.
         let check = |fenced| {
             let open = request(SessionOp::Open, 0, None, fenced);
-            linearize(&session, [open, probe(2, Verdict::Missing), probe(4, Verdict::Applied)].iter(), 1)
+            linearize(
+                &Reference::of(&session),
+                [open, probe(2, Verdict::Missing), probe(4, Verdict::Applied)].iter(),
+                1,
+            )
         };
 
         assert_eq!([None, Some(3), Some(1)].map(check), [Ok(()), Ok(()), Err(5)]);

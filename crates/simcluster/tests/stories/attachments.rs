@@ -243,8 +243,12 @@ async fn free_and_reuse_before_they_are_bound(is_asked: bool, outage_s: u64) -> 
     sim.heal();
 
     sim.eventually(async || Ok(sim.cache(OF_SESSION).free(&name).await?)).await?;
+    // The shard forgets only as it logs entries.
+    for _ in 0..2 {
+        sim.rest(outage_s / 2).await;
+        assert!(matches!(sim.cache(OF_SESSION).home(&name).await, Err(Error::Miss(_))));
+    }
     sim.cache(OF_SESSION).open(&name).await?;
-    sim.rest(outage_s).await;
     sim.resume(OF_CHAIN);
 
     if is_asked {
@@ -265,9 +269,7 @@ fn the_next_session_of_a_name_does_not_adopt_the_unbound_blocks_of_one_that_was_
     story(async || free_and_reuse_before_they_are_bound(false, 5).await);
 }
 
-/// Expected to fail: the README lists it as a known issue.
 #[test]
-#[should_panic(expected = "replay")]
 fn unbound_blocks_are_not_adopted_after_the_free_has_been_forgotten() {
     story(async || free_and_reuse_before_they_are_bound(false, 1250).await);
 }

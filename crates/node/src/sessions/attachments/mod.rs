@@ -56,6 +56,7 @@ impl Sessions {
         };
         let local = || self.holdings.with_copy(session, |copy| copy.handle().incarnation);
         Arc::new(PutFor {
+            heard: self.directory.last_heard(session.slot()),
             session: session.clone(),
             stood_at: answer.map(|(_, as_of)| as_of).or_else(local),
             anchor,

@@ -39,7 +39,7 @@ impl Checkpoint {
         } = self;
         let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
         let Receipts { accounts, readers } = receipts;
-        let Frees { recent, earlier, since } = frees;
+        let Frees { recent, earlier, since, recent_until, earlier_until, forgotten_until } = frees;
         let mut writer = PartWriter::default();
         writer.part.shard = Some(stored::Shard {
             first_slot: shard.0.0,
@@ -56,6 +56,9 @@ impl Checkpoint {
             recent_frees: recent.iter().map(|(name, ())| name.0).collect(),
             earlier_frees: earlier.iter().map(|(name, ())| name.0).collect(),
             recent_frees_since: since.0,
+            recent_frees_until: unless_default(*recent_until),
+            earlier_frees_until: unless_default(*earlier_until),
+            forgotten_frees_until: unless_default(*forgotten_until),
             accounts: accounts.iter().map(store_account).collect(),
             readers: readers.iter().map(|(&key, &incarnation)| NodeId { key, incarnation }.into()).collect(),
         });
@@ -142,6 +145,9 @@ fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
             recent: shard.recent_frees.into_iter().map(|name| (KeyId(name), ())).collect(),
             earlier: shard.earlier_frees.into_iter().map(|name| (KeyId(name), ())).collect(),
             since: ShardTime(shard.recent_frees_since),
+            recent_until: shard.recent_frees_until.unwrap_or_default().into(),
+            earlier_until: shard.earlier_frees_until.unwrap_or_default().into(),
+            forgotten_until: shard.forgotten_frees_until.unwrap_or_default().into(),
         },
         receipts: Receipts {
             accounts: shard.accounts.into_iter().map(load_account).collect::<Result<_>>()?,
@@ -303,14 +309,19 @@ fn load_session(
     Ok((SessionId { name, namespace: entry(namespaces, stored.namespace)? }, session))
 }
 
+fn unless_default<T: From<Stamp>>(stamp: Stamp) -> Option<T> {
+    (stamp != Stamp::default()).then(|| stamp.into())
+}
+
 fn store_attachment(writer: &mut PartWriter, to: &AttachedTo) -> stored::AttachedTo {
-    let AttachedTo { session, name, bound_at, renewed, anchor } = to;
+    let AttachedTo { session, name, bound_at, put_after, renewed, anchor } = to;
     stored::AttachedTo {
         session: session.0,
         renewed: (*renewed).into(),
         name: name.as_ref().map(|id| id.name.to_string()).unwrap_or_default(),
         namespace: name.as_ref().map_or(0, |id| writer.namespace(id.namespace.0.as_str())),
         bound_at: bound_at.map(Into::into),
+        put_after: unless_default(*put_after),
         anchor_blocks: anchor.map(|it| it.blocks),
         anchor_chunk: anchor.map_or(0, |it| it.chunk),
     }
@@ -325,6 +336,7 @@ fn load_attachment(to: stored::AttachedTo, namespaces: &[Namespace]) -> Result<A
         session: KeyId(to.session),
         name: (!to.name.is_empty()).then(|| name(&to.name)).transpose()?,
         bound_at: to.bound_at.map(Into::into),
+        put_after: to.put_after.unwrap_or_default().into(),
         renewed: to.renewed.into(),
         anchor: to.anchor_blocks.map(|blocks| Anchor { blocks, chunk: to.anchor_chunk }),
     }))

@@ -45,6 +45,7 @@ fn sample() -> Checkpoint {
             session: KeyId(21),
             name: None,
             bound_at: None,
+            put_after: Stamp::default(),
             renewed: stamp(22),
             anchor: None,
         }));
@@ -106,12 +107,16 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
             session: KeyId(1),
             name,
             bound_at: Some(stamp(2)),
+            put_after: stamp(6),
             renewed: stamp(3),
             anchor: Some(Anchor { blocks: 4, chunk: 5 }),
         };
         session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
         large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
-        large.state.frees.insert(ShardTime(5), &SessionId::chain(&namespace, KeyId(number.into())));
+        large.state.frees.insert(
+            (stamp(number.into()), ShardTime(5)),
+            &SessionId::chain(&namespace, KeyId(number.into())),
+        );
         let keys = vec![Fingerprint([number as u8; 6]); number as usize % 3];
         large.state.keys.extend(KeyId(number.into()), &Run { first: number, keys });
         large.state.links.insert(&namespace, KeyId(number.into()), Link { chain: KeyId(1), epoch: stamp(1) });
