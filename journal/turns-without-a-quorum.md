@@ -47,5 +47,5 @@ A turn compares every key with the session's. Alternately with the commit before
 
 ## What is left
 
-- When both hosts come back empty, the shard starts a new generation and its sessions are lost, as before. Their next turns recompute, although the bytes may still be there.
+- When both hosts come back empty, the shard starts a new generation and its sessions are lost, as before. Their lists are [now recovered](recovered-lists.md).
 - The replayer for separate machines still opens and appends by itself.

@@ -36,7 +36,7 @@ class Blocks(Sequence[Block]):
 
     @property
     def stale(self) -> bool:
-        """Whether this is a local copy that the directory could not confirm to be current."""
+        """Whether the directory could not confirm these blocks to be current."""
         return self._pin.stale
 
     def release(self) -> None:
