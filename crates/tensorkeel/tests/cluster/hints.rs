@@ -191,8 +191,9 @@ async fn a_rewound_conversation_is_found_after_the_shard_of_its_first_chain_is_l
         let shard = map.shards.iter().find(|shard| shard.covers(slot)).unwrap();
         Vec::from_iter(shard.members().map(|node| host(node.key)))
     };
-    let lost = [group(0)[0], group(0)[1]];
-    let next = (1000..).find(|number| !lost.iter().all(|host| group(*number).contains(host))).unwrap();
+    // Any backup that was left would recover the chain.
+    let lost = [0, 1, 2].map(|seat| group(0)[seat]);
+    let next = (1000..).find(|number| !lost.contains(&group(*number)[0])).unwrap();
     let home = (0..5).find(|host| !lost.contains(host)).unwrap();
     let kept = rewind(&cluster, home, home, 0, next).await?;
     eventually("all are announced", async || Ok(total(&cluster, |it| it.indexed_keys).await? == 41)).await?;
