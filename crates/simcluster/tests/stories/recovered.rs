@@ -227,7 +227,11 @@ fn frees_and_drops_remove_what_was_recovered_from_the_drives_too() {
             assert_eq!(scene.found(others[1], numbers).await?, (0, false));
         }
         sim.rest(120).await;
-        sim.eventually(async || Ok(ensure!(!scene.is_on_drives(&(0..u64::MAX))))).await
+        sim.eventually(async || {
+            ensure!(!scene.is_on_drives(&(0..u64::MAX)));
+            Ok(())
+        })
+        .await
     });
 }
 
