@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{Part, PinId, Request, Span, View};
-use tensorkeel_core::{Error, Namespace, Result, Version};
+use tensorkeel_core::{Error, Key, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
 
 use crate::connection::Connection;
@@ -188,6 +188,26 @@ impl Blocks {
             let blocks = self.0.connection.mapping.span(span).expect(PINNED);
             (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self.0.part))
         })
+    }
+
+    /// How many of the first blocks have these `keys`.
+    #[inline]
+    pub(crate) fn count_with<K>(
+        &self,
+        mut keys: impl Iterator<Item = K>,
+        bytes: impl Fn(&K) -> &[u8],
+    ) -> u32 {
+        let (Pinned { connection, view, part, .. }, mut count) = (&*self.0, 0);
+        for &span in &view.spans {
+            for stored in connection.mapping.span(span).expect(PINNED).keys() {
+                let own = part.own_key(stored).unwrap_or(stored);
+                if !keys.next().is_some_and(|key| Key::same(bytes(&key), own)) {
+                    return count;
+                }
+                count += 1;
+            }
+        }
+        count
     }
 
     // This finds a local block that has rotted or been overwritten. Off because it reads every byte: a

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    Attachment, JointRequest, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Request, Response,
-    Search,
+    Attachment, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Response, Search,
 };
-use tensorkeel_core::{Error, Key, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Version};
+use tensorkeel_core::{Error, Key, KeyList, Name, Namespace, Result, SessionId, Version};
 
-use crate::connection::{Effect, answered};
+use crate::connection::answered;
 use crate::payload::Unsent;
+use crate::search::UnsentSearch;
 use crate::{Blocks, Cache, Stream};
 
 impl Cache {
@@ -66,62 +66,62 @@ impl Cache {
     ///
     /// A key that was put is found wherever it stands in `keys`. A session's blocks are found at the
     /// positions that they have in the session.
-    pub async fn resolve(&self, keys: &[Key]) -> Result<Blocks> {
-        self.resolve_query(self.query(keys, None)?).await
+    pub async fn resolve(&self, keys: impl Into<KeyList>) -> Result<Blocks> {
+        self.resolve_list(keys.into(), None).await
     }
 
     /// As [`Self::resolve`], ending at the first key that does not have its version.
-    pub async fn resolve_exact(&self, keys: &[Key], versions: &[Version]) -> Result<Blocks> {
-        self.resolve_query(self.query(keys, Some(versions))?).await
+    pub async fn resolve_exact(&self, keys: impl Into<KeyList>, versions: &[Version]) -> Result<Blocks> {
+        self.resolve_list(keys.into(), Some(versions)).await
     }
 
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
-    pub fn stream(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Stream> {
-        let request = self.search(Search::Stream(self.query(keys, versions)?, self.client.fetch_limit));
-        Ok(Stream::new(self.client.clone(), self.namespace().clone(), request))
+    pub fn stream(&self, keys: impl Into<KeyList>, versions: Option<&[Version]>) -> Result<Stream> {
+        let keys = keys.into();
+        let search = Search::Stream(self.keyless_query(&keys, versions)?, self.client.fetch_limit);
+        Ok(Stream::new(self.client.clone(), self.namespace().clone(), UnsentSearch { search, keys }))
     }
 
     /// How many blocks [`Self::resolve`] would give now. It moves no payload and pins nothing.
-    pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
-        let request = self.search(Search::PrefixLen(self.query(keys, None)?));
-        answered!(self.client.call(request, Effect::Reads).await?, Response::Count(blocks) => blocks)
+    pub async fn prefix_len(&self, keys: impl Into<KeyList>) -> Result<u32> {
+        let keys = keys.into();
+        let search = Search::PrefixLen(self.keyless_query(&keys, None)?);
+        let (_, response) = UnsentSearch { search, keys }.send(&self.client).await?;
+        answered!(response, Response::Count(blocks) => blocks)
     }
 
-    async fn resolve_query(&self, query: Query) -> Result<Blocks> {
-        let request = Search::Resolve(query, self.client.fetch_limit);
-        self.client.view(self.namespace(), self.search(request)).await
+    pub(crate) async fn resolve_list(&self, keys: KeyList, versions: Option<&[Version]>) -> Result<Blocks> {
+        let search = Search::Resolve(self.keyless_query(&keys, versions)?, self.client.fetch_limit);
+        UnsentSearch { search, keys }.view(&self.client).await
     }
 
-    fn search(&self, search: Search) -> Request {
-        JointRequest::Search(search).by(self.client.part)
-    }
-
-    pub(crate) fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {
-        check_count(keys.iter())?;
+    /// Checks `keys`, and gives the query for them without them.
+    pub(crate) fn keyless_query(&self, keys: &KeyList, versions: Option<&[Version]>) -> Result<Query> {
+        check_count(keys.len(), keys.bytes())?;
         if let Some(versions) = versions.filter(|versions| versions.len() != keys.len()) {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
-        Ok(Query {
-            namespace: self.namespace().clone(),
-            keys: self.client.part.stored_keys(keys)?,
-            versions: versions.map(<[_]>::to_vec),
-        })
+        let (namespace, versions) = (self.namespace().clone(), versions.map(<[_]>::to_vec));
+        Ok(Query { namespace, keys: Default::default(), versions })
     }
 }
 
-/// How many of the first `keys` one call can name.
-pub(crate) fn fitting<'a>(keys: impl IntoIterator<Item = &'a Key>) -> usize {
+/// As many of the first `keys` as one call can name.
+pub(crate) fn fitting(keys: KeyList) -> KeyList {
+    if check_count(keys.len(), keys.bytes()).is_ok() {
+        return keys;
+    }
     let mut bytes = 0;
-    let fits = |key: &&Key| {
-        bytes += key.as_bytes().len();
+    let fits = |key: &&[u8]| {
+        bytes += key.len();
         bytes <= MAX_CALL_KEY_BYTES
     };
-    keys.into_iter().take(MAX_CALL_BLOCKS).take_while(fits).count()
+    keys.slice(0..keys.iter().take(MAX_CALL_BLOCKS).take_while(fits).count())
 }
 
-pub(crate) fn check_count<'a>(keys: impl ExactSizeIterator<Item = &'a Key>) -> Result<()> {
-    let count = keys.len();
-    if count > MAX_CALL_KEY_BYTES / MAX_KEY_BYTES && fitting(keys) < count {
+/// Checks that a call may have `count` keys, with so many `bytes` together.
+pub(crate) fn check_count(count: usize, bytes: usize) -> Result<()> {
+    if count > MAX_CALL_BLOCKS || bytes > MAX_CALL_KEY_BYTES {
         return Err(Error::Invalid(format!(
             "a call has at most {MAX_CALL_BLOCKS} blocks and {MAX_CALL_KEY_BYTES} bytes of keys, which these {count} exceed"
         )));

@@ -34,6 +34,7 @@ mod pins;
 mod policies;
 mod pruning;
 mod publish;
+mod search;
 mod session;
 mod shedding;
 mod stream;
@@ -60,7 +61,7 @@ pub use tensorkeel_core::engine::{
 };
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::weights::publish::Writer;
-pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};
+pub use tensorkeel_core::{Error, Key, KeyList, KeyListBuilder, Name, Namespace, Result, Version};
 pub use tensors::Tensor;
 pub use turn::{Prompt, Turn, TurnStream};
 pub use watch::Watch;

@@ -51,7 +51,7 @@ pub(crate) struct Unsent {
 
 impl Unsent {
     pub(crate) fn new(namespace: Namespace, part: Part, blocks: Vec<(Key, Bytes)>) -> Result<Self> {
-        check_count(blocks.iter().map(|(key, _)| key))?;
+        check_count(blocks.len(), blocks.iter().map(|(key, _)| key.as_bytes().len()).sum())?;
         let lens = blocks.iter().map(|(_, data)| part.block_len(data.len()).map(|_| data.len()));
         Ok(Self {
             bytes: lens.sum::<Result<_>>()?,

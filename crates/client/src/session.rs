@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tensorkeel_core::engine::{
     Append, Certainty, FetchLimit, Handle, JointWrite, Part, Rank, Request, Response, SessionRequest,
 };
-use tensorkeel_core::{ClusterId, Error, Key, Name, Result, SessionId, Version};
+use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
 
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
@@ -226,15 +226,16 @@ impl Session {
     /// How many of the session's first blocks have these keys, each of which must stand for its whole prefix.
     ///
     /// It moves no payload and pins nothing, so some of those blocks may yet be missed.
-    pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
-        check_count(keys.iter())?;
+    pub async fn prefix_len(&self, keys: impl Into<KeyList>) -> Result<u32> {
+        let keys = keys.into();
+        check_count(keys.len(), keys.bytes())?;
         let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
         let connection = self.client.connection(deadline).await?;
         let (handle, _) = self.as_landed(&connection, deadline).await?;
         let request = Request::Session(SessionRequest::PrefixLen {
             session,
             handle,
-            keys: self.client.part.stored_keys(keys)?,
+            keys: self.client.part.stored_keys(&keys)?,
         });
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }

@@ -7,6 +7,7 @@ use tensorkeel_core::{Namespace, Result, SessionId};
 use tokio::time::Instant;
 
 use crate::connection::{Effect, answered};
+use crate::search::UnsentSearch;
 use crate::{Blocks, Client, Session};
 
 /// The blocks of a resolve, in order and each once. The fetch begins with the first call of [`Self::next`].
@@ -24,7 +25,7 @@ pub struct Stream {
 
 #[derive(Debug)]
 enum State {
-    New(Request),
+    New(UnsentSearch),
     /// For at most so many of this handle's blocks.
     NewOf(Session, u32),
     /// The node keeps the rest with the pin of this batch.
@@ -33,7 +34,7 @@ enum State {
 }
 
 impl Stream {
-    pub(crate) fn new(client: Client, namespace: Namespace, first: Request) -> Self {
+    pub(crate) fn new(client: Client, namespace: Namespace, first: UnsentSearch) -> Self {
         Self { client, namespace, session: None, state: State::New(first) }
     }
 
@@ -57,7 +58,7 @@ impl Stream {
     pub async fn next(&mut self) -> Result<Option<Blocks>> {
         let began = Instant::now();
         let batch = match std::mem::replace(&mut self.state, State::Ended) {
-            State::New(request) => self.client.view(&self.namespace, request).await?,
+            State::New(search) => search.view(&self.client).await?,
             State::NewOf(handle, limit) => handle.with_client(self.client.clone()).first_batch(limit).await?,
             State::After(last) => self.batch_after(last).await?,
             State::Ended => return Ok(None),

@@ -48,12 +48,33 @@ impl Key {
         match bytes.len() {
             // A copy of a fixed length needs no call, and a resolve can have thousands of keys.
             32 => Ok(Self(SmallVec::from_buf(bytes.try_into().expect("it has that length")))),
-            1..=MAX_KEY_BYTES => Ok(Self(SmallVec::from_slice(bytes))),
+            _ => Self::check(bytes).map(|bytes| Self(SmallVec::from_slice(bytes))),
+        }
+    }
+
+    /// Whether the bytes of two keys are equal. For the usual length that needs no call.
+    #[inline]
+    pub fn same(one: &[u8], other: &[u8]) -> bool {
+        match (<&[u8; 32]>::try_from(one), <&[u8; 32]>::try_from(other)) {
+            (Ok(one), Ok(other)) => one == other,
+            _ => one == other,
+        }
+    }
+
+    pub(crate) fn check(bytes: &[u8]) -> Result<&[u8]> {
+        match bytes.len() {
+            1..=MAX_KEY_BYTES => Ok(bytes),
             len => Err(Error::Invalid(format!("a key has 1 to {MAX_KEY_BYTES} bytes, not {len}"))),
         }
     }
 
+    /// How much memory it takes.
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>() + if self.0.spilled() { self.0.capacity() } else { 0 }
+    }
+
     /// The bytes.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

@@ -116,6 +116,12 @@ impl<'a> SpanView<'a> {
             .map(|place| Piece { offset: place.offset, len: place.len.into() })
     }
 
+    /// The keys of its blocks, as far as they lie in the manifest.
+    #[inline]
+    pub fn keys(self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.entries.iter().map_while(move |entry| self.manifest.key(entry))
+    }
+
     /// The block at `position`, unless there is none or it would lie outside the files.
     #[inline]
     pub fn get(&self, position: u32) -> Option<BlockView<'a>> {

@@ -23,6 +23,7 @@ use crate::dispatcher::Dispatcher;
 use crate::engines::Engines;
 use crate::http::Http;
 use crate::inspect::Inspector;
+use crate::key_lists::KeyLists;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::ranks::Ranks;
 use crate::rdma::Cards;
@@ -193,6 +194,7 @@ async fn serve(
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name, protocol: Protocol::NEWEST, cluster: joined.cluster },
         Rc::new(Dispatcher {
+            key_lists: KeyLists::new(store.memory().arena().usage().capacity_bytes).into(),
             ranks: Ranks::new(turns.sessions.clone()),
             turns,
             prefixes,

@@ -1,5 +1,6 @@
 //! Passes each request of an engine to the part of the node that it concerns.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 use crate::admin::Admin;
 use crate::engines::{Engine, Service};
 use crate::inspect::{Activity, Inspector};
+use crate::key_lists::KeyLists;
 use crate::prefixes::Prefixes;
 use crate::ranks::Ranks;
 use crate::saves::Saves;
@@ -20,6 +22,7 @@ use crate::weights::Weights;
 const STOPPING: &str = "this node is stopping: use another";
 
 pub(crate) struct Dispatcher {
+    pub(crate) key_lists: RefCell<KeyLists>,
     pub(crate) ranks: Ranks,
     pub(crate) turns: Turns,
     pub(crate) prefixes: Rc<Prefixes>,
@@ -34,6 +37,13 @@ pub(crate) struct Dispatcher {
 
 impl Service for Dispatcher {
     async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
+        let request = match request {
+            Request::LongSearch(long) => match self.key_lists.borrow_mut().expand(*long)? {
+                Ok(request) => request,
+                Err(known) => return Ok(Response::KnownRuns(known)),
+            },
+            request => request,
+        };
         match request {
             Request::Joint(part, request) => {
                 let answer = async |request, deadline| Box::pin(self.answer(engine, request, deadline)).await;
@@ -101,7 +111,9 @@ impl Dispatcher {
             Request::Weights(request) => {
                 self.weights.serve(engine, request, deadline).await.map(Response::Weights)
             }
-            Request::Joint(..) => unreachable!("`ranks` makes other requests of these"),
+            Request::Joint(..) | Request::LongSearch(_) => {
+                unreachable!("`serve` makes other requests of these")
+            }
             Request::Reserve(..) | Request::Discard(_) | Request::Release(_) | Request::Verify(..) => {
                 unreachable!("`engines` answers these itself")
             }

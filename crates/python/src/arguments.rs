@@ -6,9 +6,9 @@ use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyBufferError, PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyMemoryView, PyString};
+use pyo3::types::{PyBytes, PyList, PyMemoryView, PyString};
 use tensorkeel_client::DEFAULT_TIMEOUT;
-use tensorkeel_core::{Digest, Key, Version};
+use tensorkeel_core::{Digest, Key, KeyList, KeyListBuilder, Version};
 
 use crate::errors::OrRaise;
 use crate::process::release;
@@ -76,15 +76,24 @@ pub(crate) fn new_blocks(
     key_list: &Bound<'_, PyAny>,
     buffers: &Bound<'_, PyAny>,
 ) -> PyResult<(NewBlocks, Vec<Bytes>)> {
-    let (keys, buffers) = (keys(key_list)?, each(buffers, "buffers", bytes_of)?);
+    let (keys, buffers) = (each(key_list, "keys", key)?, each(buffers, "buffers", bytes_of)?);
     if keys.len() != buffers.len() {
         return Err(PyValueError::new_err(format!("{} keys for {} buffers", keys.len(), buffers.len())));
     }
     Ok((keys.into_iter().zip(buffers.iter().cloned()).collect(), buffers))
 }
 
-pub(crate) fn keys(list: &Bound<'_, PyAny>) -> PyResult<Vec<Key>> {
-    each(list, "keys", key)
+pub(crate) fn keys(list: &Bound<'_, PyAny>) -> PyResult<KeyList> {
+    // A context has tens of thousands of keys, and going through an iterator would take most of its turn.
+    let Ok(list) = list.cast_exact::<PyList>() else { return each(list, "keys", key).map(KeyList::from) };
+    let mut keys = KeyListBuilder::with_capacity(list.len());
+    for key in list {
+        match key.cast_exact::<PyBytes>() {
+            Ok(key) => keys.push(key.as_bytes()).or_raise()?,
+            Err(_) => keys.push(&bytes_of(&key)?).or_raise()?,
+        }
+    }
+    Ok(keys.finish())
 }
 
 pub(crate) fn key(key: &Bound<'_, PyAny>) -> PyResult<Key> {

@@ -150,8 +150,8 @@ impl Cache {
         let versions = versions.map(arguments::versions).transpose()?;
         Ok(Call::new(async move {
             let blocks = match versions {
-                Some(versions) => cache.resolve_exact(&keys, &versions).await,
-                None => cache.resolve(&keys).await,
+                Some(versions) => cache.resolve_exact(keys, &versions).await,
+                None => cache.resolve(keys).await,
             };
             Pin::new(blocks?, verify).await
         }))
@@ -165,7 +165,7 @@ impl Cache {
     ) -> PyResult<Stream> {
         let (keys, versions) = (arguments::keys(keys)?, versions.map(arguments::versions).transpose()?);
         self.within(timeout)?
-            .stream(&keys, versions.as_deref())
+            .stream(keys, versions.as_deref())
             .or_raise()
             .map(|stream| Source::Resolve(Box::new(stream)))
             .map(Stream::new)
@@ -173,7 +173,7 @@ impl Cache {
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {
         let (cache, keys) = (self.within(timeout)?, arguments::keys(keys)?);
-        Ok(Call::new(async move { cache.prefix_len(&keys).await }))
+        Ok(Call::new(async move { cache.prefix_len(keys).await }))
     }
 
     fn free(&self, name: String, timeout: Timeout) -> PyResult<Call> {

@@ -69,7 +69,7 @@ impl Session {
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {
         let (session, keys) = (self.within(timeout)?, arguments::keys(keys)?);
-        Ok(Call::new(async move { session.prefix_len(&keys).await }))
+        Ok(Call::new(async move { session.prefix_len(keys).await }))
     }
 
     fn resolve(

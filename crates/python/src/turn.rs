@@ -47,7 +47,7 @@ impl Turn {
     ) -> PyResult<Call> {
         let (turn, keys) = (self.within(timeout)?, arguments::keys(keys)?);
         let at_least = at_least.map_or(u32::MAX, |count| count.0);
-        Ok(Call::new(async move { Pin::new(turn.resolve_early(&keys[..], at_least).await?, verify).await }))
+        Ok(Call::new(async move { Pin::new(turn.resolve_early(&keys, at_least).await?, verify).await }))
     }
 
     fn stream(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Stream> {
@@ -56,7 +56,7 @@ impl Turn {
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {
         let (turn, keys) = (self.within(timeout)?, arguments::keys(keys)?);
-        Ok(Call::new(async move { turn.prefix_len(&keys).await }))
+        Ok(Call::new(async move { turn.prefix_len(keys).await }))
     }
 
     fn adopt(&self, timeout: Timeout) -> PyResult<Call> {

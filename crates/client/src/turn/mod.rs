@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{Attachment, MAX_CALL_BLOCKS, Part, Request, Response, SessionRequest};
-use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
+use tensorkeel_core::engine::{Attachment, MAX_CALL_BLOCKS, Part, Query, Request, Response, SessionRequest};
+use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Slot, Version};
 use tokio::time::{sleep, timeout_at};
 
 pub use self::stream::TurnStream;
@@ -20,7 +20,7 @@ use crate::connection::Effect;
 use crate::keys::fitting;
 use crate::payload::Unsent;
 use crate::session::Position;
-use crate::{Block, Blocks, Cache, Session};
+use crate::{Blocks, Cache, Session};
 
 /// How often the node is asked about a shard that keeps a call waiting.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,6 +38,25 @@ pub trait Prompt: Sync {
     /// One version for each key, if no other will do.
     fn versions(&self) -> Option<&[Version]> {
         None
+    }
+
+    /// How many of the first of `blocks` have its keys.
+    fn matching(&self, blocks: &Blocks) -> u32 {
+        blocks.count_with(self.keys_from(0), |key| key.as_bytes())
+    }
+}
+
+impl Prompt for KeyList {
+    fn blocks(&self) -> u32 {
+        self.len().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn keys_from(&self, position: u32) -> impl Iterator<Item = Key> {
+        self.keys_from(position as usize)
+    }
+
+    fn matching(&self, blocks: &Blocks) -> u32 {
+        blocks.count_with(self.iter(), |key| key)
     }
 }
 
@@ -281,16 +300,15 @@ impl Turn {
 
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, 0);
-        let (query, limit) = (self.cache.query(&keys, versions)?, self.cache.client.fetch_limit);
+        let (query, limit) = (self.cache.keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
+        let query = Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), ..query };
         let request = SessionRequest::ResolveStale(self.id.name.clone(), query, limit);
         self.cache.client.view(&self.id.namespace, Request::Session(request)).await
     }
 
     async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32) -> Result<Blocks> {
-        let found = match stretch(prompt, from) {
-            (keys, Some(versions)) => self.cache.resolve_exact(&keys, versions).await?,
-            (keys, None) => self.cache.resolve(&keys).await?,
-        };
+        let (keys, versions) = stretch(prompt, from);
+        let found = self.cache.resolve_list(keys, versions).await?;
         Ok(self.refusal(&found, prompt.blocks() - from).unwrap_or(found))
     }
 
@@ -371,18 +389,15 @@ fn is_exhausted(listed: &Blocks) -> bool {
 
 /// How many of the first of `blocks` are what `prompt` asks for.
 fn agreeing(blocks: &Blocks, prompt: &(impl Prompt + ?Sized)) -> u32 {
-    let (mut keys, versions) = (prompt.keys_from(0), prompt.versions());
-    let agrees = |(position, block): &(usize, Block)| {
-        keys.next().is_some_and(|key| key.as_bytes() == block.key())
-            && versions.is_none_or(|versions| versions.get(*position) == Some(&block.version()))
-    };
-    blocks.iter().enumerate().take_while(agrees).count() as u32
+    let matching = prompt.matching(blocks);
+    let Some(versions) = prompt.versions() else { return matching };
+    let pairs = blocks.iter().zip(versions).take(matching as usize);
+    pairs.take_while(|(block, version)| block.version() == **version).count() as u32
 }
 
 /// As much of `prompt` from `position` on as one call can name.
-fn stretch(prompt: &(impl Prompt + ?Sized), position: u32) -> (Vec<Key>, Option<&[Version]>) {
-    let mut keys = Vec::from_iter(prompt.keys_from(position).take(MAX_CALL_BLOCKS));
-    keys.truncate(fitting(&keys));
+fn stretch(prompt: &(impl Prompt + ?Sized), position: u32) -> (KeyList, Option<&[Version]>) {
+    let keys = fitting(Vec::from_iter(prompt.keys_from(position).take(MAX_CALL_BLOCKS)).into());
     let range = position as usize..position as usize + keys.len();
     (keys, prompt.versions().map(|versions| versions.get(range).unwrap_or_default()))
 }

@@ -1,6 +1,6 @@
 //! A turn's context in batches, each as soon as it is local.
 
-use tensorkeel_core::{Error, Key, Result};
+use tensorkeel_core::{Error, KeyList, Result};
 use tokio::time::Instant;
 
 use super::{State, Turn};
@@ -12,7 +12,7 @@ use crate::{Blocks, Stream};
 pub struct TurnStream {
     /// Its timeout is what the stream has left.
     turn: Turn,
-    keys: Vec<Key>,
+    keys: KeyList,
     /// How many blocks it has given.
     given: u32,
     source: Source,
@@ -30,8 +30,8 @@ enum Source {
 
 impl Turn {
     /// The blocks of [`Self::resolve`], each as soon as it is local. An append may follow any batch.
-    pub fn stream(&self, mut keys: Vec<Key>) -> TurnStream {
-        keys.truncate(fitting(&keys));
+    pub fn stream(&self, keys: impl Into<KeyList>) -> TurnStream {
+        let keys = fitting(keys.into());
         let source = self
             .session()
             .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));
@@ -43,13 +43,13 @@ impl Turn {
     ///
     /// Each key must stand for its whole prefix. A turn that has fallen back counts its session's blocks only once its
     /// stream has given them.
-    pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
-        let call = self.for_one_call();
+    pub async fn prefix_len(&self, keys: impl Into<KeyList>) -> Result<u32> {
+        let (call, keys) = (self.for_one_call(), keys.into());
         let listed = match call.session() {
-            Some(session) => session.prefix_len(keys).await?,
+            Some(session) => session.prefix_len(keys.clone()).await?,
             None => self.state.lock().end.as_ref().map_or(0, |(end, _)| *end).min(keys.len() as u32),
         };
-        Ok(listed + call.cache.prefix_len(&keys[listed as usize..]).await?)
+        Ok(listed + call.cache.prefix_len(keys.slice(listed as usize..keys.len())).await?)
     }
 }
 
@@ -62,7 +62,7 @@ impl TurnStream {
                 let listed = match stream.next().await {
                     // The handle cannot count its blocks. The prompt can, and its keys find them too.
                     Err(Error::Moved(_)) => {
-                        let rest = self.turn.cache.stream(&self.keys[self.given as usize..], None)?;
+                        let rest = self.turn.cache.stream(self.next_keys(), None)?;
                         self.source = Source::Keys(rest, None);
                         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
                         return Box::pin(self.next()).await;
@@ -74,7 +74,7 @@ impl TurnStream {
                 self.agreeing_part(&listed)?
             }
             Source::Copies => {
-                let listed = self.turn.resolve_stale(&self.keys[..]).await?;
+                let listed = self.turn.resolve_stale(&self.keys).await?;
                 self.agreeing_part(&listed)?
             }
             Source::Keys(mut stream, last) => {
@@ -102,18 +102,22 @@ impl TurnStream {
         };
         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
         self.given += batch.len();
-        let last = self.given.checked_sub(1).map(|last| self.keys[last as usize].clone());
+        let last = self.given.checked_sub(1).and_then(|last| self.keys.keys_from(last as usize).next());
         self.turn.state.lock().end = last.map(|key| (self.given, key));
         Ok(Some(batch))
     }
 
+    fn next_keys(&self) -> KeyList {
+        self.keys.slice(self.given as usize..self.keys.len())
+    }
+
     /// As much of the session's next blocks as has the next keys. Goes on by keys where the session is of no more use.
     fn agreeing_part(&mut self, listed: &Blocks) -> Result<Blocks> {
-        let keys = &self.keys[self.given as usize..];
-        let Some(agreed) = self.turn.switch_to_keys(listed, keys) else { return Ok(listed.clone()) };
-        let rest = &keys[agreed as usize..];
+        let keys = self.next_keys();
+        let Some(agreed) = self.turn.switch_to_keys(listed, &keys) else { return Ok(listed.clone()) };
+        let rest = keys.slice(agreed as usize..keys.len());
         let last = (self.given + listed.len() > 0).then(|| listed.none(0));
-        self.source = Source::Keys(self.turn.cache.stream(rest, None)?, last);
+        self.source = Source::Keys(self.turn.cache.stream(rest.clone(), None)?, last);
         Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
     }
 }

@@ -1,9 +1,11 @@
 //! Requests about blocks by their keys alone.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use super::{FetchLimit, NewBlocks, PinId};
-use crate::{Key, Namespace, SessionId, Version};
+use super::{FetchLimit, NewBlocks, Part, PinId, Search};
+use crate::{Digest, Key, KeyList, Namespace, SessionId, Version};
 
 /// What an engine that knows no sessions can ask.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,9 +50,22 @@ pub struct Query {
     /// Their namespace.
     pub namespace: Namespace,
     /// Their keys.
-    pub keys: Vec<Key>,
+    pub keys: Arc<Vec<Key>>,
     /// One for each key, if no other will do.
     pub versions: Option<Vec<Version>>,
+}
+
+/// A search whose first keys are left out, because the node is likely to have them from an earlier one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LongSearch {
+    /// The rank that asks.
+    pub part: Part,
+    /// Its query has no keys.
+    pub search: Search,
+    /// The [digests](KeyList::run_digests) of the runs that are left out.
+    pub runs: Vec<Digest>,
+    /// The keys after those, as the engine knows them.
+    pub rest: KeyList,
 }
 
 impl Query {

@@ -27,7 +27,7 @@ pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, Rdm
 pub use clock::clock_offset_us;
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
-pub use keys::{Attachment, KeyRequest, Put, Query};
+pub use keys::{Attachment, KeyRequest, LongSearch, Put, Query};
 pub use models::ModelsRequest;
 pub use operator::{
     NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
@@ -143,6 +143,8 @@ pub enum Request {
     DiskKeys(Namespace, Vec<ChunkId>),
     /// One rank's share in what all ranks of an engine ask.
     Joint(Part, JointRequest),
+    /// Answered as its search is, or else by [`Response::KnownRuns`].
+    LongSearch(Box<LongSearch>),
 }
 
 impl Request {
@@ -158,6 +160,7 @@ impl Request {
                 | Self::Session(_)
                 | Self::Keys(_)
                 | Self::Joint(..)
+                | Self::LongSearch(_)
                 | Self::Inspect(_)
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
@@ -257,6 +260,8 @@ pub enum Response {
     Shedding(Rank),
     /// A session after its ranks' append, and the versions of the whole blocks.
     Appended(Handle, Vec<Version>),
+    /// The node has only so many of the runs that a search has left out.
+    KnownRuns(u32),
 }
 
 /// New blocks on their way from an engine.

@@ -4,11 +4,12 @@
 //! parts, and the node makes one ordinary request of them. A rank takes its part out of each block of an ordinary view.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Query, Request, SessionRequest};
-use crate::{BlockInfo, Error, Key, KeyHash, MAX_KEY_BYTES, Namespace, Result, SessionId};
+use crate::{BlockInfo, Error, Key, KeyHash, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId};
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
@@ -139,10 +140,10 @@ impl Part {
     }
 
     /// The same for each of `keys`.
-    pub fn stored_keys(self, keys: &[Key]) -> Result<Vec<Key>> {
+    pub fn stored_keys(self, keys: &KeyList) -> Result<Vec<Key>> {
         match self.tags_keys {
-            true => keys.iter().map(|key| self.stored_key(key.clone())).collect(),
-            false => Ok(keys.to_vec()),
+            true => keys.keys_from(0).map(|key| self.stored_key(key)).collect(),
+            false => Ok(keys.keys_from(0).collect()),
         }
     }
 
@@ -152,6 +153,12 @@ impl Part {
         if self.tags_keys { stored.strip_suffix(&self.tag()) } else { Some(stored) }
     }
 
+    /// The number of ranks with which its keys are stored, if they are.
+    pub fn key_tag(self) -> Option<usize> {
+        self.tags_keys.then_some(self.ranks())
+    }
+
+    #[inline]
     fn tag(self) -> [u8; 8] {
         let mut tag = *b"\xffranks=?";
         tag[7] = self.ranks as u8;
@@ -229,6 +236,14 @@ impl Search {
     pub fn query(&self) -> &Query {
         let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = self;
         query
+    }
+
+    /// The same search for `keys`.
+    #[must_use]
+    pub fn of(mut self, keys: Arc<Vec<Key>>) -> Self {
+        let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = &mut self;
+        query.keys = keys;
+        self
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tensorkeel_core::engine::{Query, Rank, View};
-use tensorkeel_core::{Error, KeyHash, KeyId, NodeId, Result};
+use tensorkeel_core::{Error, Key, KeyHash, KeyId, NodeId, Result};
 use tensorkeel_memory::Chunk;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -391,7 +391,7 @@ pub(super) fn accepted(query: &Query, position: u32, chunk: &Chunk, blocks: Rang
     let pairs = chunk.keys_from(blocks.start as usize).zip(blocks).zip(wanted);
     pairs
         .take_while(|&((key, block), (position, wanted))| {
-            key == wanted.as_bytes() && has_version(block, position)
+            Key::same(key, wanted.as_bytes()) && has_version(block, position)
         })
         .count() as u32
 }

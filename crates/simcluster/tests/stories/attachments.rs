@@ -52,7 +52,7 @@ fn keys(numbers: &Range<u64>) -> Vec<Key> {
 async fn found(sim: &Sim, host: usize, numbers: &Range<u64>) -> Result<(u32, bool)> {
     let tell = |view: &Blocks| (view.len(), view.stale());
     let whole = tell(&sim.cache(host).resolve(&keys(numbers)).await?);
-    let streamed = sim.cache(host).stream(&keys(numbers), None)?.next().await?;
+    let streamed = sim.cache(host).stream(keys(numbers), None)?.next().await?;
     assert_eq!(streamed.as_ref().map(tell), Some(whole));
     Ok(whole)
 }
@@ -220,7 +220,7 @@ async fn free_without_a_link(is_asked: bool) -> Result<()> {
         // A shard counts as down until this host's oldest request to it has been sent again.
         let view = sim.cache(0).resolve(&keys(&numbers)).await?;
         assert!(view.is_empty() || view.stale());
-        let streamed = sim.cache(0).stream(&keys(&numbers), None)?.next().await?;
+        let streamed = sim.cache(0).stream(keys(&numbers), None)?.next().await?;
         assert!(streamed.is_none_or(|view| view.is_empty() || view.stale()));
     }
     sim.rest(15).await;

@@ -31,3 +31,28 @@ fn an_open_brings_only_the_chunks_that_its_host_does_not_list() {
         Ok(())
     });
 }
+
+#[test]
+fn long_searches_that_begin_alike_get_their_own_blocks_also_from_a_restarted_node() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let conversations = [0, 100_000].map(|own| Vec::from_iter((0..8000).chain(own + 8000..own + 8700)));
+        for numbers in &conversations {
+            sim.cache(0).put(numbers.iter().map(|number| block(*number, 64)).collect()).await?;
+        }
+        for _ in 0..2 {
+            sim.rest(5).await;
+            for len in [8700, 8200, 8500] {
+                for numbers in &conversations {
+                    let (keys, expected): (Vec<_>, Vec<_>) =
+                        numbers[..len].iter().map(|it| block(*it, 64)).unzip();
+                    let view = sim.cache(1).resolve(&keys).await?;
+                    ensure!(view.iter().map(|block| block.data()).eq(expected), "{view:?}");
+                }
+            }
+            sim.restart(1);
+            sim.ready().await?;
+        }
+        Ok(())
+    });
+}

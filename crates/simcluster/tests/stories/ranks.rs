@@ -356,7 +356,7 @@ fn ranks_share_a_stream_whichever_of_them_leaves_it() {
         }
         for leaver in 0..RANKS as usize {
             let read = async |(rank, cache): (_, &Cache)| {
-                let (mut stream, mut batches) = (cache.stream(&keys(0..14), None)?, Vec::new());
+                let (mut stream, mut batches) = (cache.stream(keys(0..14), None)?, Vec::new());
                 while let Some(batch) = stream.next().await? {
                     if rank == leaver {
                         ensure!(batch.arriving() > 0, "it has come in one batch");
