@@ -194,7 +194,7 @@ async fn serve(
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name, protocol: Protocol::NEWEST, cluster: joined.cluster },
         Rc::new(Dispatcher {
-            key_lists: KeyLists::new(store.memory().arena().usage().capacity_bytes).into(),
+            key_lists: KeyLists::new(store.memory().arena().usage().capacity_bytes),
             ranks: Ranks::new(turns.sessions.clone()),
             turns,
             prefixes,

@@ -1,6 +1,5 @@
 //! Passes each request of an engine to the part of the node that it concerns.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
@@ -22,7 +21,7 @@ use crate::weights::Weights;
 const STOPPING: &str = "this node is stopping: use another";
 
 pub(crate) struct Dispatcher {
-    pub(crate) key_lists: RefCell<KeyLists>,
+    pub(crate) key_lists: KeyLists,
     pub(crate) ranks: Ranks,
     pub(crate) turns: Turns,
     pub(crate) prefixes: Rc<Prefixes>,
@@ -38,7 +37,7 @@ pub(crate) struct Dispatcher {
 impl Service for Dispatcher {
     async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let request = match request {
-            Request::LongSearch(long) => match self.key_lists.borrow_mut().expand(*long)? {
+            Request::LongSearch(long) => match Box::pin(self.key_lists.expand(&long, deadline)).await? {
                 Ok(request) => request,
                 Err(known) => return Ok(Response::KnownRuns(known)),
             },

@@ -2,11 +2,15 @@
 //!
 //! These are questions and not answers: every search is made afresh. Forgetting one costs the engine one more call.
 
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tensorkeel_core::engine::{JointRequest, LongSearch, MAX_CALL_BLOCKS, Part, Request};
 use tensorkeel_core::{Digest, Error, Key, KeyList, RUN_KEYS, Result};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 /// The lists take at most one part in this many of the size of the arena,
 const SHARE_DIVISOR: u64 = 16;
@@ -14,8 +18,17 @@ const SHARE_DIVISOR: u64 = 16;
 const MAX_BYTES: u64 = 128 << 20;
 /// Each search looks at all of them.
 const MAX_LISTS: usize = 512;
+/// How long ranks wait for the keys that one of them has been asked for, before they send theirs.
+const MAX_WAIT: Duration = Duration::from_millis(50);
 
 pub(crate) struct KeyLists {
+    lists: RefCell<Lists>,
+    /// The last digest of the keys that were asked for last, and until when they are waited for.
+    awaited: Cell<Option<(Digest, Instant)>>,
+    added: Notify,
+}
+
+struct Lists {
     /// The least recently used first.
     lists: VecDeque<List>,
     max_bytes: usize,
@@ -34,11 +47,37 @@ struct List {
 
 impl KeyLists {
     pub(crate) fn new(arena_bytes: u64) -> Self {
-        Self { lists: VecDeque::new(), max_bytes: MAX_BYTES.min(arena_bytes / SHARE_DIVISOR) as usize }
+        Self { lists: Lists::new(arena_bytes).into(), awaited: Cell::new(None), added: Notify::new() }
     }
 
     /// The ordinary request that `long` stands for, or else how many of its runs are known.
-    pub(crate) fn expand(&mut self, long: LongSearch) -> Result<Result<Request, u32>> {
+    pub(crate) async fn expand(&self, long: &LongSearch, deadline: Instant) -> Result<Result<Request, u32>> {
+        loop {
+            let outcome = self.lists.borrow_mut().expand(long.clone())?;
+            let (Err(_), Some(&last)) = (&outcome, long.runs.last()) else {
+                self.added.notify_waiters();
+                return Ok(outcome);
+            };
+            let now = Instant::now();
+            match self.awaited.get() {
+                Some((awaited, until)) if awaited == last && now < until && until < deadline => {
+                    _ = timeout_at(until, self.added.notified()).await;
+                }
+                _ => {
+                    self.awaited.set(Some((last, now + MAX_WAIT)));
+                    return Ok(outcome);
+                }
+            }
+        }
+    }
+}
+
+impl Lists {
+    fn new(arena_bytes: u64) -> Self {
+        Self { lists: VecDeque::new(), max_bytes: MAX_BYTES.min(arena_bytes / SHARE_DIVISOR) as usize }
+    }
+
+    fn expand(&mut self, long: LongSearch) -> Result<Result<Request, u32>> {
         let LongSearch { part, search, mut runs, rest } = long;
         let left_out = runs.len();
         if left_out * RUN_KEYS + rest.len() > MAX_CALL_BLOCKS {
@@ -111,7 +150,7 @@ mod tests {
     use super::*;
 
     /// Checks the request, and gives how many runs had to be sent.
-    fn ask(lists: &mut KeyLists, part: Part, numbers: impl Iterator<Item = usize>) -> usize {
+    fn ask(lists: &mut Lists, part: Part, numbers: impl Iterator<Item = usize>) -> usize {
         let keys =
             KeyList::from(Vec::from_iter(numbers.map(|it| Key::new(it.to_string().as_bytes()).unwrap())));
         let query =
@@ -131,7 +170,7 @@ mod tests {
 
     #[test]
     fn a_search_sends_only_the_runs_that_no_earlier_one_had() {
-        let (mut lists, one, run) = (KeyLists::new(1 << 30), Part::WHOLE, RUN_KEYS);
+        let (mut lists, one, run) = (Lists::new(1 << 30), Part::WHOLE, RUN_KEYS);
         assert_eq!(ask(&mut lists, one, 0..4 * run + 9), 4);
         assert_eq!(ask(&mut lists, one, (0..4 * run).chain(7..30)), 0);
         assert_eq!(ask(&mut lists, one, 0..5 * run), 1);
@@ -145,7 +184,7 @@ mod tests {
 
     #[test]
     fn the_least_recent_list_makes_room() {
-        let mut lists = KeyLists::new((2 * RUN_KEYS * size_of::<Key>()) as u64 * SHARE_DIVISOR);
+        let mut lists = Lists::new((2 * RUN_KEYS * size_of::<Key>()) as u64 * SHARE_DIVISOR);
         let sent = [0, 1, 0, 2, 0, 1].map(|first| ask(&mut lists, Part::WHOLE, first..first + RUN_KEYS));
         assert_eq!(sent, [1, 1, 0, 1, 0, 1]);
     }

@@ -55,21 +55,25 @@ impl Turns {
             SessionRequest::Append(append) => {
                 self.append(engine, append, deadline).await.map(Response::Session)
             }
-            SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit } => sessions
-                .resolve(
-                    engine,
-                    &session,
-                    (handle, certainty),
-                    at_least..=limit,
-                    purpose(fetch_limit),
-                    deadline,
-                )
-                .await
-                .map(Response::View),
-            SessionRequest::Stream { session, handle, certainty, limit, fetch_limit } => sessions
-                .stream(engine, session, (handle, certainty), limit, purpose(fetch_limit), deadline)
-                .await
-                .map(Response::View),
+            SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit } => {
+                let (blocks, purpose) = (at_least..=limit, purpose(fetch_limit));
+                let resolve = async || {
+                    sessions.resolve(engine, &session, (handle, certainty), blocks, purpose, deadline).await
+                };
+                sessions
+                    .shared_view(engine, (&session, handle, certainty), limit, resolve)
+                    .await
+                    .map(Response::View)
+            }
+            SessionRequest::Stream { session, handle, certainty, limit, fetch_limit } => {
+                let (id, purpose) = (session.clone(), purpose(fetch_limit));
+                let stream =
+                    async || sessions.stream(engine, id, (handle, certainty), limit, purpose, deadline).await;
+                sessions
+                    .shared_view(engine, (&session, handle, certainty), limit, stream)
+                    .await
+                    .map(Response::View)
+            }
             SessionRequest::Next(_, after) => engine.next(after).await.map(Response::View),
             SessionRequest::PrefixLen { session, handle, keys } => {
                 let blocks =

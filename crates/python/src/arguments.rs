@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyBufferError, PyOverflowError, PyTypeError, PyValueError};
+use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList, PyMemoryView, PyString};
 use tensorkeel_client::DEFAULT_TIMEOUT;
@@ -87,10 +88,21 @@ pub(crate) fn keys(list: &Bound<'_, PyAny>) -> PyResult<KeyList> {
     // A context has tens of thousands of keys, and going through an iterator would take most of its turn.
     let Ok(list) = list.cast_exact::<PyList>() else { return each(list, "keys", key).map(KeyList::from) };
     let mut keys = KeyListBuilder::with_capacity(list.len());
-    for key in list {
-        match key.cast_exact::<PyBytes>() {
-            Ok(key) => keys.push(key.as_bytes()).or_raise()?,
-            Err(_) => keys.push(&bytes_of(&key)?).or_raise()?,
+    for position in 0..list.len() {
+        let (mut start, mut len) = (std::ptr::null_mut(), 0);
+        // SAFETY: this thread has the interpreter, and runs no Python while it borrows the item and its bytes.
+        let bytes = unsafe {
+            let key = ffi::PyList_GetItem(list.as_ptr(), position as ffi::Py_ssize_t);
+            if key.is_null() {
+                return Err(PyErr::fetch(list.py()));
+            }
+            (ffi::PyBytes_CheckExact(key) != 0
+                && ffi::PyBytes_AsStringAndSize(key, &mut start, &mut len) == 0)
+                .then(|| std::slice::from_raw_parts(start.cast(), len as usize))
+        };
+        match bytes {
+            Some(key) => keys.push(key).or_raise()?,
+            None => keys.push(&bytes_of(&list.get_item(position)?)?).or_raise()?,
         }
     }
     Ok(keys.finish())

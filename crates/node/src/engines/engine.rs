@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -69,13 +69,20 @@ pub(crate) struct Viewer(Rc<Permit>);
 /// A view on its way to another engine, with the rest of its stream.
 pub(crate) struct ViewCopy {
     view: View,
-    chunks: Vec<Chunk>,
+    chunks: Rc<Vec<Chunk>>,
     guard: Rc<dyn Any>,
     backlog: Option<Rc<Backlog>>,
 }
 
+/// A complete view, which can be copied for as long as any engine has it pinned.
+pub(crate) struct WeakView {
+    view: View,
+    chunks: Weak<Vec<Chunk>>,
+    guard: Weak<dyn Any>,
+}
+
 struct Pin {
-    chunks: Vec<Chunk>,
+    chunks: Rc<Vec<Chunk>>,
     guard: Rc<dyn Any>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
@@ -127,7 +134,7 @@ impl Engine {
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
     pub fn pin(&self, guard: impl Any, bytes: u64) -> Result<PinId> {
-        self.pin_chunks(Vec::new(), guard, bytes)
+        self.pin_chunks(Rc::default(), guard, bytes)
     }
 
     /// The guard that was given to [`Self::pin`].
@@ -136,7 +143,7 @@ impl Engine {
         guard.ok_or_else(|| Error::Invalid(format!("pin {} is not for this call", id.0)))
     }
 
-    fn pin_chunks(&self, chunks: Vec<Chunk>, guard: impl Any, bytes: u64) -> Result<PinId> {
+    fn pin_chunks(&self, chunks: Rc<Vec<Chunk>>, guard: impl Any, bytes: u64) -> Result<PinId> {
         if self.grants.borrow().pins.len() >= MAX_PINS {
             return Err(Error::Full(format!("this engine holds {MAX_PINS} views: release some")));
         }
@@ -161,7 +168,7 @@ impl Engine {
             .unzip();
         let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
         Ok(View {
-            pin: self.pin_chunks(chunks, guard, bytes)?,
+            pin: self.pin_chunks(Rc::new(chunks), guard, bytes)?,
             spans,
             bytes,
             missed: 0,
@@ -181,6 +188,12 @@ impl Engine {
         let Pin { chunks, guard, backlog, .. } = &self.grants.borrow().pins[&view.pin];
         let backlog = backlog.as_ref().map(|backlog| backlog.branch(permit));
         ViewCopy { view: view.clone(), chunks: chunks.clone(), guard: guard.clone(), backlog }
+    }
+
+    /// Follows a `view` that has been pinned since this task last waited.
+    pub(crate) fn weak_view(&self, view: &View) -> WeakView {
+        let Pin { chunks, guard, .. } = &self.grants.borrow().pins[&view.pin];
+        WeakView { view: view.clone(), chunks: Rc::downgrade(chunks), guard: Rc::downgrade(guard) }
     }
 
     pub(crate) fn pin_copy(&self, ViewCopy { view, chunks, guard, backlog }: ViewCopy) -> Result<View> {
@@ -462,6 +475,14 @@ impl Engine {
     fn next_id(&self) -> u64 {
         self.last_id.update(|id| id + 1);
         self.last_id.get()
+    }
+}
+
+impl WeakView {
+    /// Unless it has been released, or any of it has been found rotten.
+    pub(crate) fn copy(&self) -> Option<ViewCopy> {
+        let chunks = self.chunks.upgrade().filter(|chunks| !chunks.iter().any(Chunk::is_damaged))?;
+        Some(ViewCopy { view: self.view.clone(), chunks, guard: self.guard.upgrade()?, backlog: None })
     }
 }
 

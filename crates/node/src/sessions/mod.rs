@@ -20,6 +20,7 @@ mod prefix;
 mod records;
 mod recovered;
 mod retention;
+mod shared_views;
 mod sources;
 mod spares;
 mod streaming;
@@ -85,6 +86,7 @@ pub(crate) struct Sessions {
     hints: Hints,
     owed_links: OwedLinks,
     parts: cuts::Parts,
+    shared_views: shared_views::SharedViews,
     farewells: Rc<Farewells>,
     records: Records,
     pub(crate) standings: Rc<Peek<Option<Anchor>, Standing>>,
@@ -134,6 +136,7 @@ impl Sessions {
             hints,
             owed_links,
             parts,
+            shared_views: Default::default(),
             farewells,
             records,
             standings,

@@ -430,3 +430,45 @@ fn unnamed_engines_write_nothing_together_when_each_rank_comes_once() {
         Ok(())
     });
 }
+
+#[test]
+fn a_long_view_is_shared_only_while_its_session_stays_the_same() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (handles, len) = (open(&engine(0).await?, "agent").await?, SIZES[0]);
+        for at in 0..80 {
+            all_stored(append(&handles, at..at + 1, len).await)?;
+        }
+        let first = handles[0].resolve().await?;
+        let second = handles[1].stream(u32::MAX).next().await?.unwrap();
+        drop(first);
+        ensure!(contents(&handles[2].resolve_first(70).await?) == parts(2, 0..70, len));
+
+        let replace = |(rank, handle)| Session::replace_from(handle, 79, parts(rank, 99..100, len));
+        try_join_all(handles.iter().enumerate().map(replace)).await?;
+        let third = handles[2].resolve().await?;
+        ensure!(contents(&third) == [parts(2, 0..79, len), parts(2, 99..100, len)].concat());
+
+        sim.cache(0).free("agent").await?;
+        ensure!(handles[3].resolve().await?.is_empty() && contents(&second) == parts(1, 0..80, len));
+        drop((second, third));
+        sim.rest(2).await;
+        ensure!(sim.client(0).status().await?.used_bytes == 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn ranks_find_a_long_prefix_on_a_host_that_has_never_seen_its_keys() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(3)).await;
+        let (writers, readers) = (engine(0).await?, engine(1).await?);
+        try_join_all(writers.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..8300, SIZES[0]))))
+            .await?;
+        let views = try_join_all(readers.iter().map(|cache| cache.resolve(keys(0..8400)))).await?;
+        for (rank, view) in views.iter().enumerate() {
+            ensure!(view.missed() == 100 && contents(view) == parts(rank, 0..8300, SIZES[0]), "{view:?}");
+        }
+        Ok(())
+    });
+}
