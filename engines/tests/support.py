@@ -12,9 +12,9 @@ def prompt(seed: str | None, tokens: int = 650) -> list[int]:
     return random.Random(seed).choices(range(100, 40000), k=tokens)
 
 
-def cluster_of(hosts: int) -> tk.LocalCluster:
+def cluster_of(hosts: int, disk: str | None = None) -> tk.LocalCluster:
     """Without spare copies, so that each test knows who holds a block."""
-    return tk.LocalCluster(hosts, "512MiB", metadata_members=1, node_args=["--spare-copies=never"])
+    return tk.LocalCluster(hosts, "512MiB", disk=disk, metadata_members=1, node_args=["--spare-copies=never"])
 
 
 def altered(blocks: Sequence[tk.Block]) -> tuple[list[bytes], list[bytes]]:

@@ -121,6 +121,20 @@ def test_a_move_takes_the_latest_checkpoint_along(cluster, hybrids):
     assert node.status()["fetched_bytes"] == before
 
 
+def test_with_drives_a_checkpoint_is_only_its_sessions_state():
+    model, tokens = AutoModelForCausalLM.from_pretrained(LINEAR, dtype=torch.float32), prompt("state", 400)
+    with cluster_of(2, disk="256MiB") as cluster:
+        hosts = [Sessions(model, Layer(cluster.socket(host), TIMEOUT_S)) for host in (0, 1)]
+        for host, length, name, cached in (0, 100, "chat", 0), (1, 200, "chat", 96), (0, 400, "fork", 192):
+            expected = generate(model, tokens[:length])
+            assert take_turn(hosts[host], tokens[:length], name) == (expected, cached, True)
+
+        keys = hosts[0].restore(None, tokens)._checkpoint_keys(3)
+        assert cluster.connect(0).cache(hosts[0].namespace).prefix_len(keys) == 0
+        for sessions in hosts:
+            sessions.layer.close()
+
+
 def test_a_free_removes_the_checkpoints_of_its_session(cluster, hybrids):
     tokens, cache = prompt("freed", 100), cluster.connect(2).cache(hybrids[0].namespace)
     turn = hybrids[0].restore("chat", tokens)

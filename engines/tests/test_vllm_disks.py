@@ -5,10 +5,11 @@ from types import SimpleNamespace
 import pytest
 import tensorkeel as tk
 from harness.drives import push_out, restored_bytes
-from harness.models import TINY
+from harness.models import TINY, WINDOWED
 from harness.process import running, until
 from harness.vllm_server import BLOCK_TOKENS, Vllm, connector
-from support import prompt
+from recording import calls
+from support import cluster_of, prompt
 
 HOSTS = 4
 MEMORY_BYTES = 16 << 20
@@ -41,3 +42,23 @@ def test_a_conversation_that_was_pushed_out_of_memory_continues_on_another_host(
     assert answer.cached_tokens == saved_blocks * BLOCK_TOKENS
     assert restored_bytes(site.clients[1]) - before == saved_blocks * BLOCK_BYTES
     site.second.forget()
+
+
+def test_a_hybrids_latest_checkpoint_is_its_sessions_state_and_is_not_put():
+    flags, sizes = ["--max-num-batched-tokens", 256], {"max_tokens": 1600, "cache_bytes": 16 << 20}
+    with cluster_of(2, disk="256MiB") as cluster:
+        flags += ["--enable-prefix-caching", *connector(module="recording")]
+        with running(Vllm(WINDOWED, cluster.socket(0), flags, **sizes)) as (engine,):
+            tokens, cache = prompt("state", 1200), cluster.connect(1).cache(*engine.namespaces)
+
+            def take_turn(length, session, **options):
+                answer = engine.generate(tokens[:length], session, **options)
+                engine.forget()
+                return answer.tokens, answer.cached_tokens
+
+            cold, _ = take_turn(1200, "cold", cache_salt="other")
+            assert [take_turn(length, "chat")[1] for length in (600, 900)] == [0, 576]
+            cache.move("chat", to="host-1")
+
+            assert take_turn(1200, "fork") == (cold, 896)
+            assert calls(engine, "put") == []

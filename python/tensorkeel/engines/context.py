@@ -1,6 +1,7 @@
 """One request's blocks in the layer: in its session if it names one, and otherwise by their keys alone."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -24,7 +25,6 @@ class Context:
     It goes on by those keys where the session ends, and while the session's shard has no quorum.
     A name that no session can have counts as none, since an engine's clients choose it.
     Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
-    What it saves without a session may be ``freed_with`` one, as in `tensorkeel.Cache.put`.
     """
 
     def __init__(
@@ -35,15 +35,13 @@ class Context:
         session: str | None,
         *,
         writes: bool = True,
-        freed_with: tuple[str, str] | None = None,
     ) -> None:
         self.stored = 0
         """How many blocks from the start need not be saved."""
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
-        self._name, self._writes, self._freed_with = session, writes, freed_with
+        self._name, self._writes = session, writes
         self._turn: tk.Turn | None = None
         self._keys: list[bytes] = []
-        self._carried = 0
         self._is_shed = False
 
     @property
@@ -107,7 +105,7 @@ class Context:
         def store(cache: tk.Cache) -> list[bytes]:
             if turn is None:
                 after = self._keys[position - 1] if position else None
-                return cache.put(keys, buffers, after=after, freed_with=self._freed_with, timeout=timeout)
+                return cache.put(keys, buffers, after=after, timeout=timeout)
             return turn.append(keys, buffers, at=position, timeout=timeout)
 
         if not self.accepts(position):
@@ -116,20 +114,48 @@ class Context:
         if versions is None or len(versions) < len(keys):
             return False
         self._keys[position:] = keys
-        self.stored, self._carried = len(self._keys), 0
+        self.stored = len(self._keys)
         return True
 
-    def carry(self, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> None:
-        """Adds part of a checkpoint behind the session's blocks, where it stays until the next save.
+    def save_checkpoint(
+        self, position: int, keys: Sequence[bytes], buffers: Sequence[Buffer], *, is_latest: bool
+    ) -> bool:
+        """Stores the whole of a hybrid's checkpoint after so many blocks.
 
-        Wherever the session is moved or copied, those bytes are then local when their keys are resolved.
+        The latest becomes its session's state, which the next save replaces. Any other is put by its keys.
+        Where that wears no drives the latest is put too, so that a rewind finds the nearest.
         """
-        turn, at, timeout = self._turn, self.stored + self._carried, self._layer.timeout
-        if turn is not None and not turn.fell_back:
-            stored = self._layer.write(
-                self._namespace, lambda _: turn.append(keys, buffers, at=at, timeout=timeout), to_session=True
-            )
-            self._carried += len(stored or ())
+        turn, timeout, is_state = self._turn, self._layer.timeout, False
+        if is_latest and turn is not None and self.accepts(position):
+            append = partial(turn.append, keys, buffers, at=position, state=len(keys), timeout=timeout)
+            is_state = bool(self._layer.write(self._namespace, lambda _: append(), to_session=True))
+            self.stored = position
+        if is_state and self._layer.has_drives:
+            return True
+        put = partial(tk.Cache.put, keys=keys, buffers=buffers, freed_with=self.session, timeout=timeout)
+        return self._layer.write(self._namespace, put) is not None or is_state
+
+    def checkpoint(self, position: int, keys: list[bytes], *, may_be_state: bool) -> list[tk.Block] | None:
+        """All of the checkpoint with these keys, which follows so many blocks of the last stream."""
+        for wanted in self._ways_to(position, keys, may_be_state):
+            resolve = partial(tk.Cache.resolve, keys=wanted, timeout=self._layer.timeout)
+            if (found := self._layer.attempt(self._namespace, resolve)) and len(found) == len(wanted):
+                return found[-len(keys) :]
+        return None
+
+    def has_checkpoint(self, position: int, keys: list[bytes], *, may_be_state: bool) -> bool:
+        """Whether `checkpoint` would give it now. It moves no payload."""
+        for wanted in self._ways_to(position, keys, may_be_state):
+            count = partial(tk.Cache.prefix_len, keys=wanted, timeout=self._layer.timeout)
+            if self._layer.attempt(self._namespace, count) == len(wanted):
+                return True
+        return False
+
+    def _ways_to(self, position: int, keys: list[bytes], may_be_state: bool) -> Iterator[list[bytes]]:
+        """A session's state is found only at its position. What was put is found by its own keys."""
+        yield keys
+        if may_be_state:
+            yield self._keys[:position] + keys
 
     def _begin(self, cache: tk.Cache) -> Iterable[tk.Blocks]:
         keys, timeout = self._keys[self.stored :], self._layer.timeout

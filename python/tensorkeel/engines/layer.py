@@ -44,6 +44,8 @@ class Layer:
         """What to pass to each call, and so the longest that the layer may hold up a request."""
         self.arena: tk.Arena | None = None
         """The node's memory, or `None` while the node is down."""
+        self.has_drives = False
+        """Whether the node keeps a cache on disk."""
         self.shed_calls = 0
         """How many calls the node has refused, or answered only in part, to save time."""
         self.has_other_ranks = ranks > 1
@@ -115,7 +117,7 @@ class Layer:
     def _check(self) -> None:
         try:
             self._client = self._client or tk.connect(self._socket, lightly=self._lightly)
-            self._client.status(timeout=self.timeout)
+            self.has_drives = self._client.status(timeout=self.timeout)["disk"]["capacity_bytes"] > 0
             arena = self._client.arena(timeout=self.timeout)
         except _FAILURES as error:
             self.arena = None

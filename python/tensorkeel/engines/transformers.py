@@ -202,12 +202,8 @@ class Turn:
         """Gives the cache the last checkpoint within so many blocks, and says after how many that is."""
         sessions, layer = self._sessions, self._sessions.layer
 
-        def find(count: int) -> tk.Blocks | None:
-            keys = self._checkpoint_keys(count)
-            found = layer.attempt(
-                sessions.namespace, lambda cache: cache.resolve(keys, timeout=layer.timeout)
-            )
-            return None if found is None or found.missed else found
+        def find(count: int) -> list[tk.Block] | None:
+            return self._context.checkpoint(count, self._checkpoint_keys(count), may_be_state=count == blocks)
 
         count, found = nearest(blocks, layer.timeout, find)
         if found:
@@ -231,15 +227,10 @@ class Turn:
     def _save_checkpoint(self) -> bool:
         if not self._checkpoint:
             return True
-        layer, keys = self._sessions.layer, self._checkpoint_keys(len(self._keys))
-        stored = layer.write(
-            self._sessions.namespace,
-            lambda cache: cache.put(
-                keys, self._checkpoint, freed_with=self._context.session, timeout=layer.timeout
-            ),
+        end = len(self._keys)
+        return self._context.save_checkpoint(
+            end, self._checkpoint_keys(end), self._checkpoint, is_latest=True
         )
-        self._context.carry(keys, self._checkpoint)
-        return stored is not None
 
     def _checkpoint_keys(self, blocks: int) -> list[bytes]:
         tensors = len(_checkpoint_of(self._sessions.sample_cache))
@@ -301,7 +292,7 @@ def _forgets_states(rules: Rules) -> bool:
     return not all(state.isnan().any() for state in states(rules.probe(cache)))
 
 
-def _put_checkpoint(cache: DynamicCache, sample: DynamicCache, blocks: tk.Blocks, tokens: int) -> None:
+def _put_checkpoint(cache: DynamicCache, sample: DynamicCache, blocks: list[tk.Block], tokens: int) -> None:
     """The reverse, for an empty cache."""
     tensors = (
         torch.from_dlpack(block).clone().view(like.dtype).to(like.device)

@@ -35,22 +35,10 @@ class Finder:
     def __init__(self, layer: Layer, namespace: str, groups: Groups, block_bytes: list[int]) -> None:
         self._layer, self._namespace, self._groups, self._block_bytes = layer, namespace, groups, block_bytes
 
-    def context(
-        self,
-        group: int,
-        session: str | None = None,
-        writes: bool = True,
-        freed_with: tuple[str, str] | None = None,
-    ) -> Context:
-        """For the blocks of one group."""
-        return Context(
-            self._layer,
-            self._namespace,
-            self._block_bytes[group],
-            session,
-            writes=writes,
-            freed_with=freed_with,
-        )
+    def context(self, session: str | None, writes: bool) -> Context:
+        """For one request."""
+        block_bytes = self._block_bytes[self._groups.full]
+        return Context(self._layer, self._namespace, block_bytes, session, writes=writes)
 
     def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
@@ -69,12 +57,12 @@ class Finder:
                     yield offer
                     for rest in batches:
                         prefix.extend(rest.blocks)
-                    prefix.checkpoint = self._checkpoint(order.keys, offer.blocks)
+                    prefix.checkpoint = self._checkpoint(context, order.keys, offer.blocks, offer.blocks)
                     return
         blocks = min(len(prefix.blocks), order.usable)
         if self._groups.reach:
             blocks, prefix.checkpoint = nearest(
-                blocks, self._layer.timeout, partial(self._checkpoint, order.keys)
+                blocks, self._layer.timeout, partial(self._checkpoint, context, order.keys, blocks)
             )
         yield Offer(blocks, context.stored, is_pinned=True)
 
@@ -83,37 +71,35 @@ class Finder:
         expected, timeout = context.expected(), self._layer.timeout
 
         def has_checkpoint(blocks: int) -> bool:
-            wanted = self._groups.checkpoint_keys(order.keys, blocks).values()
-            stored = self._layer.attempt(
-                self._namespace,
-                lambda cache: all(cache.prefix_len(keys, timeout=timeout) == len(keys) for keys in wanted),
-            )
-            return bool(stored)
+            keys = self._groups.checkpoint_keys(order.keys, blocks)
+            return not keys or context.has_checkpoint(blocks, keys, may_be_state=blocks == most)
 
-        blocks, _ = nearest(min(expected, order.usable), timeout, has_checkpoint)
+        most = min(expected, order.usable)
+        blocks, _ = nearest(most, timeout, has_checkpoint)
         return Offer(blocks, expected, is_pinned=False) if blocks > held else None
 
     def _await_prefill(self, order: Find, ended: Event) -> list[tk.Block]:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""
-        reader, keys = (
-            self.context(self._groups.full, order.session, writes=False),
-            order.keys[: order.usable],
-        )
+        reader, keys = self.context(order.session, writes=False), order.keys[: order.usable]
         blocks: list[tk.Block] = []
         deadline = time.monotonic() + self._layer.timeout
         while keys and self._layer.arena is not None:
             if len(found := reader.find(keys)) > len(blocks):
                 blocks, deadline = found, time.monotonic() + self._layer.timeout
-            if len(blocks) == len(keys) and self._checkpoint(keys, len(keys)) is not None:
+            if len(blocks) == len(keys) and self._checkpoint(reader, keys, len(keys), len(keys)) is not None:
                 break
             if time.monotonic() > deadline or ended.wait(_POLL_INTERVAL_S):
                 break
         return blocks
 
-    def _checkpoint(self, keys: list[bytes], blocks: int) -> dict[int, list[tk.Block]] | None:
-        found = {}
-        for group, wanted in self._groups.checkpoint_keys(keys, blocks).items():
-            found[group] = self.context(group).find(wanted)
-            if len(found[group]) < len(wanted):
-                return None
-        return found
+    def _checkpoint(
+        self, context: Context, keys: list[bytes], most: int, blocks: int
+    ) -> dict[int, list[tk.Block]] | None:
+        """A session's state follows all its blocks, so it can only be after the ``most`` that were found."""
+        if not (wanted := self._groups.checkpoint_keys(keys, blocks)):
+            return {}
+        if (found := context.checkpoint(blocks, wanted, may_be_state=blocks == most)) is None:
+            return None
+        pages = self._groups.by_group(blocks, found)
+        fits = all(len(page.data) == self._block_bytes[group] for group in pages for page in pages[group])
+        return pages if fits else None

@@ -5,8 +5,10 @@ attention its last state. Those pages, at one boundary between blocks, are a *ch
 """
 
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Any, NoReturn, Self
+from itertools import islice
+from typing import Any, NoReturn, Self, TypeVar
 
 from vllm.v1.core.kv_cache_utils import resolve_kv_cache_block_sizes
 from vllm.v1.kv_cache_interface import (
@@ -18,6 +20,8 @@ from vllm.v1.kv_cache_interface import (
 )
 
 from tensorkeel.engines.ranks import MAX_BLOCK_BYTES
+
+T = TypeVar("T")
 
 _CHECKPOINT_SUFFIX = re.compile(rb"/\d+/\d+\Z")
 
@@ -59,12 +63,18 @@ class Groups:
         """For each group, the positions of its pages in the checkpoint after so many blocks."""
         return {group: range(max(0, blocks - pages), blocks) for group, pages in self.reach.items()}
 
-    def checkpoint_keys(self, keys: list[bytes], blocks: int) -> dict[int, list[bytes]]:
-        """Their keys. Each checkpoint has its own, so that it is stored and found from its first."""
-        return {
-            group: [b"%s/%d/%d" % (keys[blocks - 1], group, position) for position in positions]
+    def checkpoint_keys(self, keys: list[bytes], blocks: int) -> list[bytes]:
+        """Their keys, group after group. Each checkpoint has its own, so that it is found from its first."""
+        return [
+            b"%s/%d/%d" % (keys[blocks - 1], group, position)
             for group, positions in self.checkpoint(blocks).items()
-        }
+            for position in positions
+        ]
+
+    def by_group(self, blocks: int, pages: Iterable[T]) -> dict[int, list[T]]:
+        """Sorts what stands in the order of `checkpoint_keys`."""
+        rest = iter(pages)
+        return {group: list(islice(rest, len(at))) for group, at in self.checkpoint(blocks).items()}
 
 
 def is_checkpoint_key(key: bytes) -> bool:

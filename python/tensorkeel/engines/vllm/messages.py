@@ -4,13 +4,15 @@ A *ticket* names one stay of a request on the engine. A request that is preempte
 """
 
 from dataclasses import dataclass, field
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
     KVConnectorWorkerMetadata,
 )
+
+SaveKind = Literal["blocks", "checkpoint", "latest checkpoint"]
 
 
 class Find(NamedTuple):
@@ -41,16 +43,15 @@ class Load(NamedTuple):
 
 
 class Save(NamedTuple):
-    """Once this step has run, store ``pages`` as a group's blocks from ``first`` on."""
+    """Once this step has run, store ``pages`` as the blocks from ``first`` on."""
 
     ticket: int
     number: int
-    group: int
     first: int
     keys: list[bytes]
     pages: list[int]
-    is_carried: bool = False
-    """Instead, the pages of a checkpoint that has been put also go behind the blocks of the session."""
+    kind: SaveKind = "blocks"
+    """A checkpoint follows ``first`` blocks, and has the pages of one group after the other."""
     round: int = 0
     """See `rounds`."""
 

@@ -12,7 +12,7 @@ from itertools import count
 from typing import Any
 
 from tensorkeel.engines.vllm.groups import Groups
-from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save
+from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
 from tensorkeel.engines.vllm.rounds import Rounds
 
 # vLLM asks about its whole queue, and whatever is found stays pinned until its request is scheduled.
@@ -232,60 +232,57 @@ class Scheduler:
         end = min(computed_tokens // self._block_tokens, len(request.block_hashes))
         if not self._may_save(stay):
             return
-        checkpoint = self._save_checkpoints(stay, end) if self._groups.reach else []
-        is_carried = bool(self._groups.reach and request.session_id)
-        if is_carried:
+        checkpoints = self._new_checkpoints(stay, end) if self._groups.reach else {}
+        if self._groups.reach and request.session_id:
             # Later blocks would replace the checkpoint at the session's end, and nobody can resume from them.
             end = min(end, max(stay.checkpointed, (request.num_prompt_tokens - 1) // self._block_tokens))
         if end > first and (pages := self._pages(stay)[self._groups.full][first:end]):
             stay.saved = first + len(pages)
-            self._order_save(stay, self._groups.full, first, request.block_hashes[first : stay.saved], pages)
-        for group, keys, pages in checkpoint if is_carried else ():
-            self._order_save(stay, group, 0, keys, pages, is_carried)
+            self._order_save(stay, "blocks", first, request.block_hashes[first : stay.saved], pages)
+        for blocks, (kinds, pages) in checkpoints.items():
+            for kind in kinds:
+                keys = self._groups.checkpoint_keys(request.block_hashes, blocks)
+                self._order_save(stay, kind, blocks, keys, pages)
+            if "latest checkpoint" in kinds:
+                # It replaces any later blocks that the session had.
+                stay.saved = min(stay.saved, blocks)
 
-    def _save_checkpoints(self, stay: _Stay, end: int) -> list[tuple[int, list[bytes], list[Any]]]:
+    def _new_checkpoints(self, stay: _Stay, end: int) -> dict[int, tuple[list[SaveKind], list[Any]]]:
         """Those that vLLM keeps itself: at the prompt's end, where prompts part, and at its interval.
 
-        Gives the keys and pages of each group in the last of them.
+        By the blocks before each, it gives how that is to be saved, and its pages.
         """
-        request, size, last = stay.request, self._block_tokens, []
-        places = {(request.num_prompt_tokens - 1) // size, request.shared_prefix_boundary // size}
+        request, size, found = stay.request, self._block_tokens, {}
+        prompt_end, lasting = (
+            (request.num_prompt_tokens - 1) // size,
+            {request.shared_prefix_boundary // size},
+        )
         if interval := (self._manager.kv_cache_config.prefix_cache_retention_interval or 0) // size:
-            places.update(range(end - end % interval, stay.checkpointed, -interval))
-        for blocks in sorted(place for place in places if stay.checkpointed < place <= end):
+            lasting.update(range(end - end % interval, stay.checkpointed, -interval))
+        if not request.session_id:
+            lasting.add(prompt_end)
+        for blocks in sorted(place for place in {prompt_end, *lasting} if stay.checkpointed < place <= end):
             stay.checkpointed, table = blocks, self._pages(stay)
-            pages = {
-                group: table[group][at.start : at.stop]
-                for group, at in self._groups.checkpoint(blocks).items()
-            }
+            places = self._groups.checkpoint(blocks)
+            pages = [page for group, at in places.items() for page in table[group][at.start : at.stop]]
+            ends = [(at + 1) * size for positions in places.values() for at in positions]
             # A state changes in place. Only one that vLLM has cached under this very prefix stays as it is.
-            if all(
-                [page.block_hash_num_tokens for page in pages[group]] == [(at + 1) * size for at in positions]
-                for group, positions in self._groups.checkpoint(blocks).items()
-            ):
-                keys = self._groups.checkpoint_keys(request.block_hashes, blocks)
-                last = [(group, keys[group], pages[group]) for group in keys]
-                for group in keys:
-                    self._order_save(stay, group, 0, keys[group], pages[group])
-        return last
+            if [page.block_hash_num_tokens for page in pages] == ends:
+                kinds: list[SaveKind] = ["checkpoint"] if blocks in lasting else []
+                if request.session_id and blocks >= prompt_end:
+                    kinds.append("latest checkpoint")
+                found[blocks] = kinds, pages
+        return found
 
     def _pages(self, stay: _Stay) -> Any:
         return self._manager.get_blocks(stay.request.request_id).blocks
 
     def _order_save(
-        self,
-        stay: _Stay,
-        group: int,
-        first: int,
-        keys: list[bytes],
-        pages: list[Any],
-        is_carried: bool = False,
+        self, stay: _Stay, kind: SaveKind, first: int, keys: list[bytes], pages: list[Any]
     ) -> None:
         # A reference of our own keeps the pages through a preemption and past the request's end.
         self._manager.block_pool.touch(pages)
         ids = [page.block_id for page in pages]
-        order = Save(
-            stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried, self._rounds.number
-        )
+        order = Save(stay.ticket, next(self._save_numbers), first, keys, ids, kind, self._rounds.number)
         self._saving[order.number] = _Saving(stay, pages)
         self._orders.saves.append(order)

@@ -51,7 +51,7 @@ class Worker:
         writes: bool,
         has_same_processor: Callable[[], bool],
     ) -> None:
-        self._layer, self._full, self._pages = layer, groups.full, pages
+        self._layer, self._groups, self._pages = layer, groups, pages
         self._writes, self._has_same_processor = writes, has_same_processor
         self._finder = Finder(layer, namespace, groups, pages.block_bytes)
         self._stays: dict[int, _Stay] = {}
@@ -70,7 +70,7 @@ class Worker:
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
-            stay = _Stay(self._finder.context(self._full, find.session, self._writes))
+            stay = _Stay(self._finder.context(find.session, self._writes))
             self._stays[find.ticket] = stay
             self._finders.submit(self._find, stay, find, stay.held).add_done_callback(_log_failure)
         for load in orders.loads:
@@ -91,13 +91,10 @@ class Worker:
             if not (self._writes and stay.is_shared):
                 self._saved.put(Saved(save.number, confirmed=stay.is_shared))
                 continue
-            context = stay.context
-            if save.group != self._full and not save.is_carried:
-                context = self._finder.context(save.group, freed_with=context.session)
             # A request runs before its fetch is over if vLLM had those blocks itself.
             if not stay.fetched.is_set():
                 lane.submit(stay.fetched.wait)
-            lane.submit(self._save, context, save, self._pages.mark()).add_done_callback(_log_failure)
+            lane.submit(self._save, stay.context, save, self._pages.mark()).add_done_callback(_log_failure)
         for ticket in orders.ended:
             self._stays.pop(ticket).ended.set()
 
@@ -150,7 +147,7 @@ class Worker:
         try:
             loaded = 0
             for blocks in held.batches(load.first, load.first + len(load.pages)):
-                self._pages.load(self._full, blocks, load.pages[loaded : loaded + len(blocks)], after)
+                self._pages.load(self._groups.full, blocks, load.pages[loaded : loaded + len(blocks)], after)
                 loaded += len(blocks)
             for group, pages in load.checkpoint.items():
                 self._pages.load(group, held.pages_of_checkpoint(group)[-len(pages) :], pages, after)
@@ -163,23 +160,35 @@ class Worker:
         try:
             if save.round <= self._ended_round:
                 return
-            if not save.is_carried and not context.accepts(save.first):
-                return
-            with closing(self._pages.read_ahead(save.group, save.pages, after)) as batches:
-                at = 0
-                for buffers in batches:
-                    keys = save.keys[at : at + len(buffers)]
-                    if save.is_carried:
-                        context.carry(keys, buffers)
-                    elif not context.save(save.first + at, keys, buffers):
-                        return
-                    at += len(buffers)
-            confirmed = True
+            store = self._save_blocks if save.kind == "blocks" else self._save_checkpoint
+            confirmed = store(context, save, after)
         finally:
             is_slow = time.monotonic() - began > self._layer.timeout / 2
             if ends_round := self._layer.has_other_ranks and is_slow and not confirmed:
                 self._ended_round = save.round
             self._saved.put(Saved(save.number, confirmed, ends_round))
+
+    def _save_blocks(self, context: Context, save: Save, after: Any) -> bool:
+        if not context.accepts(save.first):
+            return False
+        with closing(self._pages.read_ahead(self._groups.full, save.pages, after)) as batches:
+            at = 0
+            for buffers in batches:
+                if not context.save(save.first + at, save.keys[at : at + len(buffers)], buffers):
+                    return False
+                at += len(buffers)
+        return True
+
+    def _save_checkpoint(self, context: Context, save: Save, after: Any) -> bool:
+        # One call takes all of it. Each batch is copied so that no more memory is pinned than for blocks.
+        buffers = [
+            buffer.copy()
+            for group, pages in self._groups.by_group(save.first, save.pages).items()
+            for batch in self._pages.read_ahead(group, pages, after)
+            for buffer in batch
+        ]
+        is_latest = save.kind == "latest checkpoint"
+        return context.save_checkpoint(save.first, save.keys, buffers, is_latest=is_latest)
 
 
 def _drain(queue: SimpleQueue[T]) -> list[T]:
