@@ -3,14 +3,19 @@
 In SGLang this random model only repeats a token, but its probabilities still depend on the cache.
 """
 
+from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
+import torch
 from harness.models import WINDOWED
-from harness.process import running, until
+from harness.process import TIMEOUT_S, running, until
 from harness.sglang_server import PAGE_TOKENS, Sglang
 from recording import calls
+from sglang.srt.mem_cache.hicache_storage import PoolName, PoolTransfer
 from support import altered, cluster_of, prompt
+from tensorkeel.engines import sglang
 
 WINDOW_PAGES = 128 // PAGE_TOKENS
 
@@ -75,3 +80,22 @@ def test_control_an_altered_window_gives_other_scores_and_a_lost_one_a_miss(site
 
         assert cached == (640 if alters else 0)
         assert (scores == pytest.approx(cold, abs=1e-3)) == (not alters)
+
+
+def test_a_state_that_exceeds_a_block_is_stored():
+    states, loaded = torch.randn(2, (16 << 20) + 5), {}
+    pool = SimpleNamespace(layout="page_first", page_size=1, size_per_token=states[0].nbytes)
+    pool.get_data_page, pool.get_dummy_flat_data_page = (
+        states.__getitem__,
+        lambda: torch.zeros_like(states[0]),
+    )
+    pool.set_from_flat_data_page = lambda start, page: loaded.update({start: page.clone()})
+    transfers = [PoolTransfer(PoolName.MAMBA, host_indices=torch.tensor([0, 1]), keys=["one", "other"])]
+    with cluster_of(1) as cluster, patch.object(sglang, "_must_leave", return_value=False):
+        config = SimpleNamespace(tp_rank=0, extra_config={"socket": cluster.socket(0), "timeout": TIMEOUT_S})
+        with closing(sglang.TensorkeelStorage(config)) as storage:
+            storage._namespace = "model"
+            storage.register_mem_host_pool_v2(pool, PoolName.MAMBA)
+
+            assert storage.batch_set_v2(transfers) == storage.batch_get_v2(transfers) == {"mamba": [True] * 2}
+    assert torch.equal(torch.stack([loaded[0], loaded[1]]), states)

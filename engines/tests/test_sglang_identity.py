@@ -152,6 +152,7 @@ def test_states_of_one_size_and_another_dtype_have_other_keys():
     for dtype in (torch.float16, torch.bfloat16, torch.float16):
         storage = TensorkeelStorage(SimpleNamespace(extra_config={"socket": "no node"}, tp_rank=0))
         pool = SimpleNamespace(layout="layer_first", size_per_token=64, temporal_dtype=dtype)
+        pool.get_dummy_flat_data_page = lambda: torch.zeros(64)
         storage.register_mem_host_pool_v2(pool, PoolName.MAMBA)
         seen.append(storage._pool_keys(PoolName.MAMBA, ["page"]))
         storage.close()

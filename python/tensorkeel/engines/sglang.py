@@ -30,6 +30,7 @@ import tensorkeel as tk
 from tensorkeel.engines import identity, sglang_plugin, sglang_variations
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.ranks import MAX_BLOCK_BYTES
 
 T = TypeVar("T")
 
@@ -55,7 +56,8 @@ class TensorkeelStorage(HiCacheStorage):
         self._options = config.extra_config or {}
         self._layer = Layer.from_options(self._options)
         self._has_left = False
-        self._suffixes: dict[str, str] = {}
+        self._suffixes: dict[str, list[str]] = {}
+        """For each further pool, how the keys of a page's blocks end."""
 
     def register_mem_pool_host(self, pool: Any) -> None:
         super().register_mem_pool_host(pool)
@@ -88,11 +90,15 @@ class TensorkeelStorage(HiCacheStorage):
                 "KV, windows and Mamba's states are stored. Start SGLang without this storage backend."
             )
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
+        if name == PoolName.KV:
+            return
         # Each rank has states of its own, even where all have the same KV pool.
         rank = self._config.tp_rank if name == PoolName.MAMBA else None
         dtypes = [getattr(host_pool, name, None) for name in ("dtype", "conv_dtype", "temporal_dtype")]
         layout = [type(host_pool).__name__, host_pool.layout, host_pool.size_per_token, dtypes, rank]
-        self._suffixes[name] = f"{name}/{identity.digest(layout)}"
+        # A page has a request's state for all layers, which may exceed a block.
+        first, size = f"{name}/{identity.digest(layout)}", host_pool.get_dummy_flat_data_page().nbytes
+        self._suffixes[name] = [f"{first}/{at}" if at else first for at in range(0, size, MAX_BLOCK_BYTES)]
 
     def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
         """The longest prefix after which each further pool has the pages that it needs."""
@@ -117,25 +123,30 @@ class TensorkeelStorage(HiCacheStorage):
         for transfer in transfers:
             pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
             page, loaded = pool.get_dummy_flat_data_page(), 0
+            places = page.view(torch.uint8).split(MAX_BLOCK_BYTES)
             blocks = self._attempt(partial(tk.Cache.resolve, keys=keys, timeout=self._layer.timeout)) or ()
-            for block, start in zip(blocks, _page_starts(pool, transfer), strict=False):
-                if len(block.data) != page.nbytes:
+            for start in _page_starts(pool, transfer):
+                parts = blocks[loaded * len(places) : (loaded + 1) * len(places)]
+                if [len(part.data) for part in parts] != list(map(len, places)):
                     break
-                page.view(torch.uint8).copy_(torch.from_dlpack(block))
+                for place, part in zip(places, parts, strict=True):
+                    place.copy_(torch.from_dlpack(part))
                 pool.set_from_flat_data_page(start, page)
                 loaded += 1
-            results[transfer.name] = [index < loaded for index in range(len(keys))]
+            results[transfer.name] = [index < loaded for index in range(len(transfer.keys or ()))]
         return results
 
     def batch_set_v2(self, transfers: Any, extra_info: Any = None) -> dict[str, list[bool]]:
         results = {}
         for transfer in transfers:
             pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
-            pages = [
-                pool.get_data_page(start).view(torch.uint8).numpy() for start in _page_starts(pool, transfer)
+            parts = [
+                part.numpy()
+                for start in _page_starts(pool, transfer)
+                for part in pool.get_data_page(start).view(torch.uint8).flatten().split(MAX_BLOCK_BYTES)
             ]
-            stored = self._put(partial(tk.Cache.put, keys=keys, buffers=pages, timeout=self._layer.timeout))
-            results[transfer.name] = [stored is not None] * len(keys)
+            stored = self._put(partial(tk.Cache.put, keys=keys, buffers=parts, timeout=self._layer.timeout))
+            results[transfer.name] = [stored is not None] * len(transfer.keys or ())
         return results
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
@@ -197,7 +208,7 @@ class TensorkeelStorage(HiCacheStorage):
         return None if self._has_left else self._namespace
 
     def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:
-        return [f"{key}/{self._suffixes[pool]}".encode() for key in keys or ()]
+        return [f"{key}/{suffix}".encode() for key in keys or () for suffix in self._suffixes[pool]]
 
     def _keys(self, keys: list[str]) -> list[bytes]:
         return [f"{key}/{part}".encode() for key in keys for part in range(self._parts)]
