@@ -1,5 +1,6 @@
 """Tensor parallelism: the ranks share one record, in which each has its part of every block."""
 
+import torch
 from harness.models import TINY
 from harness.process import running, until
 from harness.vllm_server import Vllm, connector
@@ -44,6 +45,35 @@ def test_two_ranks_hand_a_conversation_to_two_others():
             wrong, cached = turn()
             assert cached == 640
             assert wrong != cold.tokens
+
+
+def test_two_ranks_and_one_share_a_cache_both_ways():
+    with cluster_of(2) as cluster:
+        engines = [
+            Vllm(TINY, cluster.socket(host), ["--tensor-parallel-size", 1 + host, *connector()])
+            for host in (0, 1)
+        ]
+        with running(*engines) as (one, two):
+            assert one.namespaces == two.namespaces
+            cache = cluster.connect(0).cache(*one.namespaces)
+
+            def take_turn(engine, tokens):
+                answer = engine.generate(tokens, "chat")
+                engine.forget()
+                return answer.tokens, answer.cached_tokens
+
+            def numbers():
+                return torch.cat([torch.from_dlpack(it) for it in cache.read("chat")]).view(torch.float32)
+
+            for writer, reader in (one, two), (two, one):
+                tokens = prompt(f"from {engines.index(writer)}")
+                (cold, _), own = take_turn(reader, tokens), numbers()
+                cache.drop()
+
+                assert take_turn(writer, tokens) == (cold, 0)
+                # The ranks sum in another order, so the last bits differ.
+                torch.testing.assert_close(numbers(), own, atol=1e-3, rtol=0)
+                assert take_turn(reader, tokens) == (cold, 640)
 
 
 def test_ranks_save_again_after_one_has_waited_for_the_other_in_vain():

@@ -29,7 +29,7 @@ class Pages:
     """
 
     def __init__(self, groups: Sequence[Sequence[torch.Tensor]]) -> None:
-        self.block_bytes: list[int] = [sum(view[0].numel() for view in views) for views in groups]
+        self.block_bytes: list[int] = block_bytes(groups)
         self.registrar: Registrar | None = None
         self._groups = list(map(_in_words, groups))
         self._device = groups[0][0].device
@@ -114,6 +114,11 @@ class Pages:
         for at in range(0, count, step):
             buffer = next(lane.buffers)
             yield slice(at, at + step), buffer, buffer.data[: min(step, count - at) * size].view(-1, size)
+
+
+def block_bytes(groups: Sequence[Sequence[torch.Tensor]]) -> list[int]:
+    """The size of a block of each group."""
+    return [sum(view[0].numel() for view in views) for views in groups]
 
 
 def copy_blocks(blocks: Sequence[tk.Block], rows: torch.Tensor) -> None:

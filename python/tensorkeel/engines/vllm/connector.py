@@ -18,7 +18,7 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from tensorkeel.engines import ranks
 from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
-from tensorkeel.engines.pages import Pages
+from tensorkeel.engines.pages import Pages, block_bytes
 from tensorkeel.engines.vllm import embeddings, layout, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
@@ -196,14 +196,19 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         namespace = layout.namespace(
             config, self._kv_cache_config, views, rank, weights or "unknown", processor
         )
-        pages = Pages(views)
-        check_block_bytes(pages.block_bytes)
+        check_block_bytes(block_bytes(views))
         own = ranks.member(namespace)
         members = [own] * config.parallel_config.tensor_parallel_size
         if len(members) > 1:
             torch.distributed.all_gather_object(members, own, group=get_tp_group().cpu_group)
-        part = ranks.part_of(own, members, max(pages.block_bytes))
+        part = ranks.part_of(own, members, max(block_bytes(views)))
         namespace = part.namespace
+        if part.ranks == len(members) and layout.can_be_by_head(config, self._kv_cache_config, kv_caches):
+            views = layout.page_views(self._kv_cache_config, kv_caches, by_head=True)
+            namespace = layout.namespace(
+                config, self._kv_cache_config, views, None, weights or "unknown", processor
+            )
+        pages = Pages(views)
         layer = Layer.from_options(
             transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks, engine=members[0].name
         )

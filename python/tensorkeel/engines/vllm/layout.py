@@ -4,7 +4,7 @@ from typing import Any
 
 import torch
 import vllm
-from vllm.v1.kv_cache_interface import MambaSpec, group_kernel_blocks, iter_layer_specs
+from vllm.v1.kv_cache_interface import FullAttentionSpec, MambaSpec, group_kernel_blocks, iter_layer_specs
 
 from tensorkeel.engines import identity
 from tensorkeel.engines.vllm import stamps, variations
@@ -19,10 +19,40 @@ _MEDIA_SETTINGS = (
     *("mm_processor_kwargs", "media_io_kwargs", "mm_device_do_normalize", "allow_missing_mm_embeddings"),
     *("video_pruning_rate", "video_pruning_method", "mm_encoder_attn_dtype"),
 )
+# These keep each KV head where vLLM's shape of a page says. Others may treat a page as bytes of their own.
+_KERNELS_BY_HEAD = frozenset({"CPUAttentionBackendImpl", "FlashAttentionImpl", "TritonAttentionImpl"})
 
 
-def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[torch.Tensor]]:
-    """For each group, byte views ``[page, layer, ...]``, each over many layers so that there are few."""
+def can_be_by_head(config: Any, cache_config: Any, caches: dict[str, torch.Tensor]) -> bool:
+    """Whether the ranks' pages, head after head, are the same block whatever the number of ranks."""
+    model, parallel, tensors = config.model_config, config.parallel_config, cache_config.kv_cache_tensors
+    heads, left_over = divmod(model.get_total_num_kv_heads(), parallel.tensor_parallel_size)
+    specs = [spec for group in cache_config.kv_cache_groups for spec in iter_layer_specs(group.kv_cache_spec)]
+    modules = config.compilation_config.static_forward_context
+    # Each rank would find scales of its own.
+    quantizes = model.quantization and not getattr(model.hf_config, "quantization_config", None)
+    return (
+        len(tensors) == 1
+        and parallel.world_size == parallel.tensor_parallel_size
+        and parallel.decode_context_parallel_size == 1
+        and not (left_over or quantizes or config.speculative_config or variations.is_quantized(config))
+        and all(type(spec) is FullAttentionSpec and spec.dtype.itemsize > 1 for spec in specs)
+        and all(
+            caches[name].dim() == 4
+            and caches[name].shape[1] == heads
+            and _kernel(modules.get(name)).split()[0] in _KERNELS_BY_HEAD
+            for name in tensors[0].layers
+        )
+    )
+
+
+def page_views(
+    cache_config: Any, caches: dict[str, torch.Tensor], by_head: bool = False
+) -> list[list[torch.Tensor]]:
+    """For each group, byte views ``[page, layer, ...]``, each over many layers so that there are few.
+
+    ``by_head`` makes them ``[page, head, layer, ...]``.
+    """
     groups = cache_config.kv_cache_groups
     group_of = {name: index for index, group in enumerate(groups) for name in group.layer_names}
     views: list[list[torch.Tensor]] = [[] for _ in groups]
@@ -30,9 +60,14 @@ def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[
         layer = group_kernel_blocks(caches[tensor.layers[0]], cache_config.num_blocks)
         width = layer.element_size()
         strides = [stride * width for stride in layer.stride()]
+        pages, *inner = [*zip(strides, layer.shape, strict=True), (1, width)]
+        layers = (tensor.layer_stride, len(tensor.layers))
         # In the order of memory, so that copies run over the longest stretches.
-        inner = sorted([*zip(strides[1:], layer.shape[1:], strict=True), (1, width)], reverse=True)
-        dimensions = [(strides[0], layer.shape[0]), (tensor.layer_stride, len(tensor.layers)), *inner]
+        dimensions = [pages, layers, *sorted(inner, reverse=True)]
+        if by_head:
+            # The kernel's blocks within a page, if those are smaller, come before the heads in vLLM's shape.
+            *kernel_blocks, heads, tokens, numbers, number_bytes = inner
+            dimensions = [pages, heads, layers, *kernel_blocks, tokens, numbers, number_bytes]
         view = torch.empty(0, dtype=torch.uint8, device=layer.device).set_(
             layer.untyped_storage(),
             layer.storage_offset() * width,
@@ -80,11 +115,14 @@ def namespace(
     config: Any,
     cache_config: Any,
     views: list[list[torch.Tensor]],
-    rank: int,
+    rank: int | None,
     weights: str,
     processor: str | None,
 ) -> str:
-    """The namespace of one worker. Ranks whose caches are the same, as with MLA, have the same one."""
+    """The namespace of one worker. Ranks whose caches are the same, as with MLA, have the same one.
+
+    Without a ``rank`` it is that of whole blocks by head, for engines with any number of ranks.
+    """
     model, parallel = config.model_config, config.parallel_config
     groups, replicas = cache_config.kv_cache_groups, cache_config.kv_tp_replicas
     modules = config.compilation_config.static_forward_context
@@ -112,12 +150,14 @@ def namespace(
             parallel.cp_kv_cache_interleave_size,
         ],
     }
+    if rank is None:
+        layout |= {"shapes": [view.shape[2:] for view in views[0]], "parallel": None}
     return identity.namespace(
         "vllm",
         weights,
         dtype=model.dtype,
         block_tokens=specs[0].block_size,
-        rank=f"{rank // replicas}of{parallel.world_size // replicas}",
+        rank="any" if rank is None else f"{rank // replicas}of{parallel.world_size // replicas}",
         layout=layout | variations.of(config, specs),
     )
 

@@ -32,7 +32,7 @@ def of(config: Any, specs: Sequence[Any] = ()) -> dict[str, object]:
     has_bytes = any(isinstance(spec, AttentionSpec) and spec.dtype.itemsize == 1 for spec in specs)
     indexer, videos = config.attention_config.indexer_kv_dtype, envs.VLLM_VIDEO_LOADER_BACKEND
     return identity.present(
-        device=(has_bytes or _is_quantized(config)) and _device(),
+        device=(has_bytes or is_quantized(config)) and _device(),
         unquantized_layers=sorted(config.cache_config.kv_cache_dtype_skip_layers),
         indexer=indexer != "auto" and indexer,
         classes=model.model_class_overrides,
@@ -93,7 +93,7 @@ def _draft(config: Any) -> dict[str, object]:
     )
 
 
-def _is_quantized(config: Any) -> bool:
+def is_quantized(config: Any) -> bool:
     drafts = config.speculative_config.kv_cache_dtype if _has_draft_layers(config) else None
     return any(dtype not in _PLAIN_CACHES for dtype in (config.cache_config.cache_dtype, drafts))
 
