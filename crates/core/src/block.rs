@@ -55,8 +55,9 @@ impl Key {
     /// Whether the bytes of two keys are equal. For the usual length that needs no call.
     #[inline]
     pub fn same(one: &[u8], other: &[u8]) -> bool {
-        match (<&[u8; 32]>::try_from(one), <&[u8; 32]>::try_from(other)) {
-            (Ok(one), Ok(other)) => one == other,
+        let differ = |one, other| u128::from_ne_bytes(one) ^ u128::from_ne_bytes(other);
+        match (one.as_chunks(), other.as_chunks()) {
+            ((&[a, b], []), (&[c, d], [])) => differ(a, c) | differ(b, d) == 0,
             _ => one == other,
         }
     }

@@ -99,10 +99,16 @@ impl KeyListBuilder {
         // A copy of a fixed length needs no call.
         match <&[u8; 32]>::try_from(key) {
             Ok(key) => self.bytes.extend_from_slice(key),
-            Err(_) => self.bytes.extend_from_slice(Key::check(key)?),
+            Err(_) => self.push_unusual(key)?,
         }
         self.lens.push((key.len() - 1) as u8);
         Ok(())
+    }
+
+    /// If this were inlined, the compiler would make one call of both copies.
+    #[inline(never)]
+    fn push_unusual(&mut self, key: &[u8]) -> Result<()> {
+        Key::check(key).map(|key| self.bytes.extend_from_slice(key))
     }
 
     /// The list.
