@@ -450,10 +450,13 @@ impl Sessions {
         let bytes = append::bytes_of(&chunks[..lasting]).max((!chunks.is_empty()).into());
         let stripe =
             self.holdings.store.disks().choose_stripe(bytes, follows_disk, last.and_then(|it| it.stripe));
+        // Memory has one account of whether a chunk is on disk. A milestone in another group would make that wrong.
+        let stripe =
+            |chunk: &Chunk| stripe.map(|own| self.holdings.store.memory().due_in(chunk.id()).unwrap_or(own));
         chunks
             .iter()
             .enumerate()
-            .map(|(at, chunk)| ChunkRef { stripe, is_state: at >= lasting, ..chunk.whole() })
+            .map(|(at, chunk)| ChunkRef { stripe: stripe(chunk), is_state: at >= lasting, ..chunk.whole() })
             .collect()
     }
 

@@ -167,3 +167,24 @@ fn more_state_than_blocks_is_refused() {
         Ok(session.truncate(0).await?)
     });
 }
+
+#[test]
+fn a_milestone_is_written_where_its_session_looks_for_it() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(6).arg("--cache-stripe=2+1")).await;
+        let sized = |numbers: std::ops::Range<u64>| numbers.map(|it| block(it, 64 << 10)).collect();
+        for host in 1..6 {
+            let (name, first) = (format!("agent-{host}"), 100 * host as u64);
+            sim.cache(0).open(&name).await?.append(sized(first..first + 1)).await?;
+            sim.cache(host).open(&name).await?.with_state(1).append(sized(first + 1..first + 20)).await?;
+            sim.rest(5).await;
+
+            sim.restart(host);
+            sim.ready().await?;
+            sim.rest(10).await;
+
+            assert_eq!(sim.cache(host).read(&name).await?.len(), 20);
+        }
+        Ok(())
+    });
+}

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
-use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId, Stripe};
 use tensorkeel_memory::{Chunk, footprint};
 use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Use};
 
@@ -98,6 +98,13 @@ impl Memory {
         let table = &self.residency.borrow().table;
         let entry = self.entries.borrow().get(&chunk).map(|entry| table.get(*entry));
         entry.is_some_and(|entry| entry.tag.is_unconfirmed || entry.is_referred_as(Class::Unwritten))
+    }
+
+    /// The group to which this node has yet to write a chunk, if it has.
+    pub(crate) fn due_in(&self, chunk: ChunkId) -> Option<Stripe> {
+        let table = &self.residency.borrow().table;
+        let entry = table.get(*self.entries.borrow().get(&chunk)?);
+        entry.tag.stripe.filter(|_| entry.is_referred_as(Class::Unwritten))
     }
 
     /// The source of a chunk has said that it [is unconfirmed](Self::is_unconfirmed) there.
