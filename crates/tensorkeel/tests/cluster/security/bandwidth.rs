@@ -13,7 +13,7 @@ use super::*;
 fn stand_in() -> String {
     let zeros = "free_device_list close_device query_port dealloc_pd dereg_mr create_comp_channel destroy_comp_channel \
                  create_cq destroy_cq get_cq_event ack_cq_events create_qp modify_qp destroy_qp wc_status_str";
-    let objects = ["open_device", "alloc_pd", "reg_mr"]
+    let objects = ["open_device", "alloc_pd", "reg_mr_iova2"]
         .map(|name| format!("void *ibv_{name}() {{ return object; }}\n"));
     let zeros = zeros.split(' ').map(|name| format!("long ibv_{name}() {{ return 0; }}\n"));
     let head = "static char device[1024], object[4096];
