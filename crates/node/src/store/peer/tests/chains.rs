@@ -11,6 +11,8 @@ use crate::store::incoming::Buffer;
 /// Enough for a chain.
 const CHUNKS: u8 = 12;
 const BYTES: u64 = CHUNKS as u64 * 1_100_000;
+/// A chain holds only while its nodes keep up with their links, and these tests also run in emulated guests.
+const RATE: u64 = 8_000_000;
 
 fn context() -> Vec<Sample> {
     let mut chunks = samples(CHUNKS, &[1_000_000, 100_000]);
@@ -55,7 +57,7 @@ async fn assert_whole(arrivals: Vec<Arrival>, chunks: &[Sample]) {
 fn every_node_of_a_chain_sends_the_chunks_once() {
     on_control_thread(async {
         let chunks = context();
-        let nodes = nodes(&chunks, &[30_000_000; 5]);
+        let nodes = nodes(&chunks, &[RATE; 5]);
         let fetches = begin_in_order(&nodes, &chunks).await;
         // The arrivals keep the chunks in memory.
         join_all(fetches.iter().flatten().cloned()).await;
@@ -72,7 +74,7 @@ fn the_source_stands_in_for_a_forwarder_that_gives_up_or_falls_silent() {
     for falls_silent in [false, true] {
         on_control_thread(async {
             let chunks = context();
-            let nodes = nodes(&chunks, &[30_000_000; 3]);
+            let nodes = nodes(&chunks, &[RATE; 3]);
             let mut fetches = begin_in_order(&nodes, &chunks).await;
             fetches[1][0].clone().await.unwrap();
             assert!(nodes[1].0.sent_bytes() > 1_000_000);
