@@ -212,6 +212,11 @@ impl Catalog {
         history.latest().filter(|_| is_awaited)
     }
 
+    /// Whether some node's disk is known to have a note of `signature`.
+    pub fn is_noted(&self, signature: Signature) -> bool {
+        *self.guard.history.noted.borrow() >= Some(signature.revision)
+    }
+
     /// Returns once there is an [awaited note](Self::awaited_note).
     pub async fn until_note_is_awaited(&self) {
         let mut awaited = self.guard.history.awaited.subscribe();

@@ -28,6 +28,7 @@ mod weights;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tensorkeel_trust::Credentials;
@@ -60,6 +61,8 @@ pub struct Catalog {
     keys: Keys,
     guard: Arc<Guard>,
     failures: Arc<AtomicU64>,
+    /// How much longer than usual an endpoint has, before a transaction is sent to the next too.
+    patience: Duration,
 }
 
 impl Catalog {
@@ -72,6 +75,7 @@ impl Catalog {
             keys: Keys::new(prefix),
             guard: Arc::default(),
             failures: Arc::default(),
+            patience: Duration::ZERO,
         })
     }
 
@@ -172,7 +176,8 @@ impl Catalog {
         let admitted = async {
             // Taken before the request, since calls that overlap may be answered in any order.
             let floor = self.guard.floor()?;
-            let response = self.etcd.call(txn.through_quorum(self.keys.all())).await?;
+            let response =
+                self.etcd.call_patiently(txn.through_quorum(self.keys.all()), self.patience).await?;
             let revision = response.revision();
             if revision < floor {
                 // A refusal stops the whole cluster, so it must not rest on one member's stale read. A write goes

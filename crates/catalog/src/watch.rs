@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::Stream;
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{DriveGroup, Member, NodeKey, ShardConfig, ShardId, Stripe};
+use tokio::time::{Instant, timeout_at};
 
 use crate::drive_groups::{deleted_by, group_in};
 use crate::etcd::kv::{KeyValue, Op, Txn};
@@ -23,6 +24,12 @@ const STALLED_PAUSES: u32 = 3;
 /// A node can ask no other for a note before it has the first listing, so that waits no longer than this, and then
 /// passes without one. Its tokens are those of processes that joined earlier, which wait for notes themselves.
 const FIRST_NOTE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A bystander holds new tokens back for a random part of this, so that a fleet's notes come neither at once nor for each.
+/// The shards that it calls tell it of their new owners sooner.
+const HOLD_PER_MEMBER: Duration = Duration::from_millis(2);
+const MAX_HOLD: Duration = Duration::from_secs(4);
+/// A large listing that is late is being worked on. To repeat it at the usual pace would bury the store when a fleet starts.
+const LISTING_PATIENCE_PER_MEMBER: Duration = Duration::from_millis(2);
 
 /// Records that have changed, each at most once and in its latest state.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -40,6 +47,13 @@ pub struct Update {
 }
 
 impl Catalog {
+    /// Says whether this node keeps none of the directory, in a cluster where most do not.
+    ///
+    /// Such a bystander notes on its disk only what it must, since any work for each change is done by thousands.
+    pub fn set_bystander(&self, is_bystander: bool) {
+        self.guard.is_bystander.send_if_modified(|it| std::mem::replace(it, is_bystander) != is_bystander);
+    }
+
     /// First every record, then the changes, through any outage of the store.
     ///
     /// The stream never ends, and falls silent if the store is refused. After a long outage it may
@@ -48,7 +62,7 @@ impl Catalog {
         self.watch_from(0)
     }
 
-    /// The same, but a cluster without shards has little news until it has so many `members`.
+    /// The same, but a cluster without shards has little news, and at first none, until it has so many `members`.
     ///
     /// Each of a thousand hosts that start together would otherwise be told of every other's arrival, one by one.
     pub fn watch_from(&self, members: u32) -> impl Stream<Item = Update> + Send + Unpin + use<> {
@@ -60,6 +74,8 @@ impl Catalog {
             members: BTreeSet::new(),
             stripes: BTreeSet::new(),
             changes: None,
+            held: None,
+            signature: None,
         };
         Box::pin(futures::stream::unfold(follower, |mut follower| async {
             Some((follower.next().await, follower))
@@ -79,6 +95,10 @@ struct Follower {
     /// The same for groups.
     stripes: BTreeSet<Stripe>,
     changes: Option<Changes>,
+    /// The shards' records that are being held back, and until when.
+    held: Option<(Instant, BTreeMap<ShardId, ShardConfig>)>,
+    /// That of the latest change.
+    signature: Option<Signature>,
 }
 
 impl Follower {
@@ -105,7 +125,7 @@ impl Follower {
     }
 
     async fn step(&mut self) -> Result<Option<Update>> {
-        if self.has_listed && self.awaited_members > 0 {
+        if self.awaited_members > 0 {
             self.await_members().await?;
             self.seen = None;
         }
@@ -119,7 +139,13 @@ impl Follower {
                 self.changes.insert(self.catalog.etcd.watch(self.catalog.keys.map(), seen + 1).await?)
             }
         };
-        let Watched::Events(events) = changes.next(&self.catalog.etcd).await? else {
+        let watched = match (changes.next(&self.catalog.etcd), &self.held) {
+            (next, Some((until, _))) => {
+                timeout_at(*until, next).await.unwrap_or(Ok(Watched::Events(Vec::new())))
+            }
+            (next, None) => next.await,
+        };
+        let Watched::Events(events) = watched? else {
             (self.seen, self.changes) = (None, None);
             return Ok(None);
         };
@@ -132,15 +158,37 @@ impl Follower {
             revision = record.mod_revision;
             batch.add(&self.catalog, record, event.is_delete());
         }
+        self.hold_back(&mut batch);
         Ok(Some(self.deliver(batch, revision).await))
+    }
+
+    /// Takes the shards out of `batch` if they can wait, and otherwise adds those that have waited.
+    fn hold_back(&mut self, batch: &mut Batch) {
+        let longest = MAX_HOLD.min(HOLD_PER_MEMBER * self.members.len() as u32);
+        let fresh = || (Instant::now() + longest.mul_f64(rand::random()), BTreeMap::new());
+        let (until, mut shards) = self.held.take().unwrap_or_else(fresh);
+        shards.append(&mut batch.shards);
+        let guard = &self.catalog.guard;
+        let names_me =
+            shards.values().flat_map(ShardConfig::members).any(|it| Some(&it.key) == guard.member.get());
+        // A shard must not seem to have lost a member that it has long replaced.
+        let has_removals = batch.members.values().any(Option::is_none);
+        if *guard.is_bystander.borrow()
+            && !shards.is_empty()
+            && !names_me
+            && !has_removals
+            && Instant::now() < until
+        {
+            self.held = Some((until, shards));
+        } else {
+            batch.shards = shards;
+        }
     }
 
     /// Returns once a listing is worth its cost: there are enough members or shards, or new members have stopped coming.
     async fn await_members(&self) -> Result<()> {
         let (mut last, mut pauses) = (0, 0);
         loop {
-            let pause = LAST_RETRY.min(COUNT_PAUSE_PER_MEMBER * self.awaited_members);
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
             let counts = [self.catalog.keys.members(), self.catalog.keys.shards()].map(Op::count_prefix);
             let counts = Vec::from_iter(self.catalog.submit(Txn::when([], counts, [])).await?.counts());
             let [members, 0] = counts[..] else { return Ok(()) };
@@ -149,11 +197,16 @@ impl Follower {
             if has_stalled || members >= self.awaited_members.into() {
                 return Ok(());
             }
+            let pause = LAST_RETRY.min(COUNT_PAUSE_PER_MEMBER * self.awaited_members);
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
     async fn list(&mut self) -> Result<Update> {
-        let reply = self.catalog.transact(vec![Op::get_prefix(self.catalog.keys.map())]).await?;
+        let patience = LISTING_PATIENCE_PER_MEMBER * self.awaited_members.max(self.members.len() as u32);
+        let patient = Catalog { patience, ..self.catalog.clone() };
+        let reply = patient.transact(vec![Op::get_prefix(self.catalog.keys.map())]).await?;
+        self.held = None;
         let members = self.members.iter().map(|&key| (key, None)).collect();
         let drive_groups = self.stripes.iter().map(|&stripe| (stripe, deleted_by(reply.revision))).collect();
         let mut batch = Batch { members, drive_groups, ..Batch::default() };
@@ -172,9 +225,13 @@ impl Follower {
         let is_first = !std::mem::replace(&mut self.has_listed, true);
         self.seen = Some(revision);
         self.catalog.guard.observe(revision);
-        if let Some(signature) = batch.signature.filter(|_| self.catalog.guard.cluster().is_some()) {
+        // Shards that were held back come without one.
+        self.signature = self.signature.max(batch.signature);
+        if let Some(signature) = self.signature.filter(|_| self.catalog.guard.cluster().is_some()) {
             self.catalog.witness(signature);
-            self.catalog.want_note(signature.revision);
+            if !*self.catalog.guard.is_bystander.borrow() {
+                self.catalog.want_note(signature.revision);
+            }
             // Other changes have been noted by those who acknowledged them.
             if !batch.shards.is_empty() {
                 let timeout = if is_first { FIRST_NOTE_TIMEOUT } else { NOTE_TIMEOUT };

@@ -31,6 +31,8 @@ use crate::{Catalog, CatalogError, Result};
 const FILE_NAME: &str = "watermark";
 /// A burst of changes costs one write to disk. News of a model waits less, since files may depend on it.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A bystander's mark rises with every change of the map, which the owners have noted anyway.
+const BYSTANDER_SAVE_INTERVAL: Duration = Duration::from_mins(10);
 const URGENT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// etcd allows 128 operations in a request.
 const MODELS_PER_TXN: usize = 100;
@@ -148,6 +150,11 @@ impl Catalog {
             self.guard.saves_done.send_replace(wanted);
             let rise = async {
                 tokio::time::sleep(SAVE_INTERVAL).await;
+                let (mut role, share) = (self.guard.is_bystander.subscribe(), rand::random_range(0.5..1.0));
+                drop(
+                    tokio::time::timeout(BYSTANDER_SAVE_INTERVAL.mul_f64(share), role.wait_for(|it| !it))
+                        .await,
+                );
                 rises.changed().await
             };
             let urgent = async {
@@ -306,6 +313,7 @@ pub(crate) struct Guard {
     cluster: OnceLock<(ClusterId, Bytes)>,
     /// The node as which this process has joined.
     pub(crate) member: OnceLock<NodeKey>,
+    pub(crate) is_bystander: watch::Sender<bool>,
     revision: watch::Sender<i64>,
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,

@@ -20,8 +20,7 @@ use crate::weights::Weights;
 use crate::{Config, NodeError};
 
 const JOIN_RETRY: Duration = Duration::from_millis(250);
-/// A host without shards takes a burst of changes together, since each batch costs it a pass over the members and a note
-/// on its disk. The shards that it calls tell it of their new owners sooner.
+/// A host without shards takes a burst of changes together, since each batch costs it a pass over the shards.
 const WARD_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
 const MAX_WARD_PAUSE: Duration = Duration::from_secs(1);
 

@@ -20,6 +20,8 @@ const ASKED_AT_ONCE: usize = 3;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long this node's own disk has, before each round of questions.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// No takeover waits for a ward, and the wards of a whole fleet may be slow together.
+const WARD_HEAD_START: Duration = Duration::from_secs(2);
 
 /// Answers other nodes from now on. The future asks them, and never ends.
 pub(crate) fn start(
@@ -36,8 +38,10 @@ pub(crate) fn start(
     async move {
         loop {
             catalog.until_note_is_awaited().await;
-            sleep(HEAD_START).await;
-            let Some(signature) = catalog.awaited_note() else { continue };
+            let first = catalog.awaited_note();
+            sleep(if directory.is_ward() { WARD_HEAD_START } else { HEAD_START }).await;
+            let is_overdue = |_: &Signature| first.is_some_and(|first| !catalog.is_noted(first));
+            let Some(signature) = catalog.awaited_note().filter(is_overdue) else { continue };
             let members = Vec::from_iter(directory.machine().topology().members().map(|member| member.id));
             let others = members.into_iter().filter(|&node| node != me && !directory.seems_dead(node));
             let ask = |node| calls.call(node, signature, Instant::now() + ANSWER_TIMEOUT);

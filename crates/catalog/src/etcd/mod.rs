@@ -91,7 +91,12 @@ impl Etcd {
     }
 
     pub(crate) async fn call<R: Rpc>(&self, request: R) -> Result<R::Response> {
-        self.bounded(self.race(&request)).await
+        self.call_patiently(request, Duration::ZERO).await
+    }
+
+    /// The same, with more `patience` for the first endpoint. The second still gets its turn.
+    pub(crate) async fn call_patiently<R: Rpc>(&self, request: R, patience: Duration) -> Result<R::Response> {
+        self.bounded(self.race(&request, (FIRST_TIMEOUT + patience).min(CALL_TIMEOUT / 2))).await
     }
 
     /// Ends `work` at the timeout, or at an injected partition.
@@ -106,10 +111,10 @@ impl Etcd {
         }
     }
 
-    async fn race<R: Rpc>(&self, request: &R) -> Result<R::Response> {
+    async fn race<R: Rpc>(&self, request: &R, mut timeout: Duration) -> Result<R::Response> {
         let mut index = *self.preferred.borrow();
         let mut attempts = FuturesUnordered::new();
-        let (mut timeout, mut failures) = (FIRST_TIMEOUT, 0);
+        let mut failures = 0;
         loop {
             attempts.push(async move { (index, self.attempt(index, request.clone()).await) });
             index = (index + 1) % self.endpoints.len();

@@ -173,6 +173,7 @@ impl Directory {
         self.drive(|machine, now| {
             machine.handle_update(now, update.members, &update.forgotten, &update.shards)
         });
+        self.catalog.set_bystander(self.is_ward());
         if members_changed {
             self.announce(&News::Members);
         }

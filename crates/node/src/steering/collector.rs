@@ -204,8 +204,9 @@ impl Collector {
             let states = self.directory.owned_states();
             let records = states.iter().map(|(_, state)| state.entries() as u32).sum::<u32>();
             let pause = MIN_SLACK.max(PAUSE_PER_RECORD * records);
-            let silent =
-                self.directory.silent_members().into_iter().map(|it| (it, self.links.pulse(it))).collect();
+            // That takes a pass over all members, which a node without shards can spare.
+            let silent = if states.is_empty() { Default::default() } else { self.directory.silent_members() };
+            let silent = silent.into_iter().map(|it| (it, self.links.pulse(it))).collect();
             for shard in Vec::from_iter(states.into_iter().map(|(shard, _)| shard)) {
                 self.pass(shard, pause, &silent).await;
             }

@@ -1,5 +1,6 @@
 //! When a shard needs a handover, judged afresh from what the node knows. A wrong judgement costs only time.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -56,7 +57,8 @@ pub(super) struct Vacancies {
 impl Vacancies {
     pub(super) fn review(&mut self, now: Time, settings: &Settings, topology: &Topology) {
         let me = settings.me.key;
-        let rank = topology.members().take_while(|member| member.id.key < me).count() as u32;
+        let rank =
+            LazyCell::new(|| topology.members().take_while(|member| member.id.key < me).count() as u32);
         let is_forgotten = |node: NodeId| topology.member(node.key).is_none();
         let due = |config: &ShardConfig| {
             if config.members().any(|node| node.key == me) {
@@ -64,7 +66,7 @@ impl Vacancies {
             }
             // No member that is left can be counted on. The others step in along the ring, a term apart.
             let backups = || config.backups.iter().copied();
-            let turn = rank + u32::from(!backups().all(is_forgotten));
+            let turn = *rank + u32::from(!backups().all(is_forgotten));
             let due = self.lost.get(&config.shard).copied().unwrap_or(now + settings.lease * turn);
             (is_forgotten(config.owner) && (config.backups.is_empty() || backups().any(is_forgotten)))
                 .then_some((config.shard, due))

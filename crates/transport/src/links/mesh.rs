@@ -14,6 +14,8 @@ use super::connection::Connection;
 
 /// Leaves the control thread to other work nearly all of the time.
 const DIAL_INTERVAL: Duration = Duration::from_millis(20);
+/// In a larger cluster most members own no shard, and most links would never be used.
+const MAX_MESH: usize = 256;
 
 impl Links {
     /// Waits until this node has needed links to half of the members, and then dials the others one by one.
@@ -27,6 +29,9 @@ impl Links {
             self.peer_added.notified().await;
         }
         let mut others = self.endpoint.others();
+        if others.len() > MAX_MESH {
+            return;
+        }
         // Each starts after itself on the ring, so that no member is called by all at once.
         others.sort_unstable_by_key(|other| other.key.0.wrapping_sub(self.id().key.0));
         for other in others {
