@@ -13,6 +13,7 @@ use std::time::Duration;
 use std::{fs, io, ptr, thread};
 
 use libmimalloc_sys as mi;
+use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_node::live_bytes;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -24,6 +25,8 @@ const FRINGE_END_BYTES: usize = 256 << 20;
 const OVERHEAD_BYTES: usize = 1 << 20;
 /// What is live at both ends of this is no burst.
 const PERIOD: Duration = Duration::from_secs(5);
+/// With less processor time than this there has been no burst, and tending would be much of an idle node's work.
+const MIN_WORK: Duration = Duration::from_millis(20);
 /// Linux 6.1 makes huge pages at once for this advice. Before that, `khugepaged` gets round to it.
 const MADV_COLLAPSE: c_int = 25;
 
@@ -54,18 +57,25 @@ pub(crate) fn tend() -> io::Result<()> {
     // SAFETY: it only returns a constant.
     let mapping = setting.as_ptr().addr() & !(unsafe { mi::mi_arena_min_alignment() } - 1);
     let work = move || {
-        let mut body = Body::default();
+        let (mut body, mut tended) = (Body::default(), (0, Duration::ZERO));
         while let edge @ ..MAX_BODY_BYTES = body.follow(live_bytes() as usize) {
-            advise(mapping + edge..mapping + FRINGE_END_BYTES, libc::MADV_NOHUGEPAGE);
-            return_free_pages();
-            // That has also split any huge page of the body in which something was free.
-            make_huge(mapping..mapping + edge);
+            if edge != tended.0 || processor_time() >= tended.1 + MIN_WORK {
+                advise(mapping + edge..mapping + FRINGE_END_BYTES, libc::MADV_NOHUGEPAGE);
+                return_free_pages();
+                // That has also split any huge page of the body in which something was free.
+                make_huge(mapping..mapping + edge);
+                tended = (edge, processor_time());
+            }
             thread::sleep(PERIOD);
         }
         advise(mapping..mapping + FRINGE_END_BYTES, libc::MADV_HUGEPAGE);
         make_huge(mapping..mapping + MAX_BODY_BYTES);
     };
     thread::Builder::new().name("fringe".into()).spawn(work).map(drop)
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 fn return_free_pages() {

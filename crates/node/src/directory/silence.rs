@@ -11,11 +11,10 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Member, NodeId};
-use tensorkeel_protocol::Time;
 use tensorkeel_transport::{Channel, Down};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Directory, News};
 
@@ -28,6 +27,8 @@ const FIRST_PINGS: u32 = 5;
 const MAX_DOUBLINGS: u32 = 3;
 /// A ward that misses its pings asks so many owners itself, since the fault may be its watcher's.
 const OWNERS_ASKED: usize = 3;
+/// Each session that moves leaves a link between two wards. They are closed after one to two of these, or all would be linked.
+const IDLE_LINK_TIME: Duration = Duration::from_mins(2);
 
 /// Both ends of the watch.
 #[derive(Default)]
@@ -39,6 +40,7 @@ pub(super) struct Silence {
     /// Word from another node's watch, and whether there has been some lately.
     heard: Notify,
     is_in_touch: Cell<bool>,
+    pinged: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +66,8 @@ impl Directory {
         self.links.subscribe(Channel::Pings, move |from, message| {
             this.silence.heard.notify_one();
             if let Message::Ping = message {
-                this.links.send(from, Channel::Pings, &Message::Pong);
+                this.links.echo(from, Channel::Pings, &Message::Pong);
+                this.silence.pinged.notify_waiters();
             }
         });
         let this = self.clone();
@@ -81,6 +84,15 @@ impl Directory {
         });
         spawn_local(self.clone().keep_pinging());
         spawn_local(self.clone().keep_in_touch());
+        spawn_local(self.clone().close_idle_links());
+    }
+
+    async fn close_idle_links(self: Rc<Self>) {
+        loop {
+            sleep(IDLE_LINK_TIME).await;
+            // A broken link with an owner has this node ask about all its sessions there.
+            self.links.close_idle(|peer| !self.is_ward() || self.machine().topology().is_owner(peer));
+        }
     }
 
     /// Whether this node is a ward, and hears no owner.
@@ -96,11 +108,19 @@ impl Directory {
 
     /// The pause of a loop that runs as long as the node, for a `pause` of at least half a second.
     ///
-    /// A ward rounds it to whole seconds of its clock, so that all its loops share one wake-up.
+    /// A ward ends it with the nearest ping, so that its loops need no wake-up of their own.
     pub(crate) async fn rest(&self, pause: Duration) {
-        let until = self.clock.now() + pause;
-        let rounded = Time(Duration::from_secs((until.0 + INTERVAL / 2).as_secs()));
-        sleep_until(self.clock.instant(if self.is_ward() { rounded } else { until })).await;
+        if !self.is_ward() {
+            return sleep(pause).await;
+        }
+        let began = Instant::now();
+        let nearest_ping = async {
+            self.silence.pinged.notified().await;
+            while began.elapsed() + INTERVAL / 2 < pause {
+                self.silence.pinged.notified().await;
+            }
+        };
+        drop(timeout(pause + INTERVAL * 3 / 4, nearest_ping).await);
     }
 
     async fn keep_in_touch(self: Rc<Self>) {

@@ -19,6 +19,8 @@ const SILENT_PINGS: u32 = 2;
 const ABSENT_PINGS: u32 = 4 * SILENT_PINGS;
 /// A node is no longer pinged once nobody has asked about it for this many.
 const UNASKED_PINGS: u32 = 10;
+/// A node that works is left out of so many rounds after each answer, if its watcher would mark its silence.
+const WATCHED_RESTS: u32 = 3;
 /// A node that went without a word gets one part in this many of the grace. Few come back that soon, a further
 /// loss meanwhile may cost whole sessions, and a repair that was not needed costs only what it has written by then.
 const SILENCE_DIVISOR: u32 = 6;
@@ -94,6 +96,8 @@ struct Seen {
     report: Report,
     unanswered: u32,
     unasked: u32,
+    /// Of how many more rounds it may be left out.
+    rests: u32,
     useless_since: Option<Time>,
 }
 
@@ -110,6 +114,7 @@ impl Health {
             report: Report::default(),
             unanswered: 0,
             unasked: 0,
+            rests: 0,
             useless_since,
         };
         let seen = self.nodes.entry(member.id.key).or_insert_with(|| new(None));
@@ -118,6 +123,10 @@ impl Health {
             *seen = new(seen.useless_since);
         }
         seen.unasked = 0;
+        // The mark stands for the first of the pings that were left out.
+        if member.silent && std::mem::take(&mut seen.rests) > 0 {
+            seen.unanswered = 1;
+        }
         let (condition, is_silent) = (seen.report.condition, seen.is_silent());
         let patience = match condition {
             Condition::Absent => return Standing::Driveless,
@@ -140,17 +149,23 @@ impl Health {
     }
 
     /// Whom to ping now. It counts calls and not time, so that a pause of this node is blamed on nobody.
-    pub fn pings(&mut self) -> Vec<NodeId> {
+    ///
+    /// In a large cluster the members `are_watched` anyway, and these pings would be a third of a busy node's messages.
+    pub fn pings(&mut self, are_watched: bool) -> Vec<NodeId> {
         self.nodes.retain(|_, seen| {
             seen.unasked += 1;
             seen.unasked <= UNASKED_PINGS
         });
         let with_drives = self.nodes.values_mut().filter(|seen| seen.report.condition != Condition::Absent);
         let ping = |seen: &mut Seen| {
+            if are_watched && seen.rests > 0 {
+                seen.rests -= 1;
+                return None;
+            }
             seen.unanswered = seen.unanswered.saturating_add(1);
-            seen.id
+            Some(seen.id)
         };
-        with_drives.map(ping).collect()
+        with_drives.filter_map(ping).collect()
     }
 
     /// Those that have yet to report on their drives in this life, and may do so at any moment.
@@ -164,6 +179,9 @@ impl Health {
         let Some(seen) = self.nodes.get_mut(&node.key).filter(|seen| seen.id == node) else { return false };
         let is_back = seen.unanswered > 1 || seen.report.condition == Condition::Opening;
         (seen.report, seen.unanswered) = (report, 0);
+        let is_well =
+            matches!(seen.report.condition, Condition::Working(_)) && seen.report.write_time < STRAGGLER_TIME;
+        seen.rests = if is_well && !is_back { WATCHED_RESTS } else { 0 };
         is_back
     }
 

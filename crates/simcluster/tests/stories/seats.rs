@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use tensorkeel_catalog::Watermark;
 use tensorkeel_core::Name;
 use tensorkeel_core::policy::{Action, Proposal};
 use tensorkeel_simcluster::{Shape, Sim, blocks, story};
@@ -252,6 +253,55 @@ fn policies_run_although_the_first_members_of_the_ring_have_left() {
         sim.rest(30).await;
 
         assert!(sim.client(newcomer).status().await?.owned_shards > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_without_shards_notes_new_tokens_on_its_disk_but_no_join_or_death() {
+    story(async || {
+        let sim = Sim::start(large(Shape::in_memory(8))).await;
+        let owners = full_house(&sim).await?;
+        let ward = wards(&sim, &owners)[0];
+        let noted = || Watermark::load(sim.data_dir(ward).as_ref()).map(|mark| mark.map(|it| it.revision));
+        sim.rest(15).await;
+        let before = noted()?;
+
+        let newcomer = sim.add_host().await?;
+        sim.rest(5).await;
+        sim.kill(newcomer);
+        await_mark(&sim, newcomer, true).await?;
+        sim.rest(15).await;
+        assert_eq!((noted()?, sim.client(ward).map().await?.members.len()), (before, 9));
+
+        sim.kill(*owners.first().unwrap());
+        full_house(&sim).await?;
+        sim.rest(5).await;
+        assert!(noted()? > before);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_quiet_fleet_pings_drives_seldom_and_still_replaces_a_holder_that_loses_power() {
+    story(async || {
+        let sim = Sim::start(large(Shape::with_drives(10)).arg("--lease=1s")).await;
+        let owners = full_house(&sim).await?;
+        sim.cache(0).open("agent").await?.append(blocks(0..8)).await?;
+        sim.rest(30).await;
+        let idle = sim.work_during(sim.rest(20)).await;
+        // A ping and its answer for each of nine peers would be 18 a second.
+        assert!(idle.sent["Fragments"].messages / (10 * 20) < 9, "{:?}", idle.sent["Fragments"]);
+
+        let holders = async || {
+            let statuses =
+                try_join_all(sim.running().into_iter().map(async |it| sim.client(it).status().await)).await?;
+            let counts = sim.running().into_iter().zip(statuses);
+            anyhow::Ok(Vec::from_iter(counts.filter(|(_, it)| it.disk.fragments > 0).map(|(host, _)| host)))
+        };
+        sim.lose_power(holders().await?.into_iter().find(|it| !owners.contains(it)).unwrap());
+        sim.rest(16).await;
+        assert_eq!(holders().await?.len(), 8);
         Ok(())
     });
 }

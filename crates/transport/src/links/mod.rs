@@ -191,8 +191,24 @@ impl Links {
         self.enqueue(&peer, channel, message);
     }
 
+    /// The same for the answer to another node that keeps asking. That one looks after the way, which spares this one a timer.
+    pub fn echo(&self, to: NodeId, channel: Channel, message: &impl Serialize) {
+        self.sent_messages.update(|count| count + 1);
+        self.enqueue(&self.peer(to), channel, message);
+    }
+
+    /// Resets the links that have carried nothing since the last call, unless their peers are `kept`.
+    pub fn close_idle(&self, is_kept: impl Fn(NodeId) -> bool) {
+        for peer in self.peers.borrow().values() {
+            if !peer.is_used.take() && (peer.can_send() || peer.can_receive()) && !is_kept(peer.id) {
+                self.close(peer, Down::Reset);
+            }
+        }
+    }
+
     fn enqueue(&self, peer: &Rc<Peer>, channel: Channel, message: &impl Serialize) {
         let to = peer.id;
+        peer.is_used.set(true);
         if peer.route.via().is_none() && self.endpoint.is_mute_to(to) {
             return peer.lost_outbound.set(true);
         }

@@ -24,6 +24,8 @@ pub(super) struct Peer {
     pub(super) lost_inbound: Cell<bool>,
     /// The number, among all links' reads, of the latest on this one.
     pub(super) pulse: Cell<u32>,
+    /// A message has gone either way since this was last cleared.
+    pub(super) is_used: Cell<bool>,
     pub(super) route: Route,
     /// Of the connection that sends, once it is made.
     socket: RefCell<Weak<RefCell<TcpStream>>>,
@@ -76,6 +78,7 @@ impl Peer {
             lost_outbound: Cell::default(),
             lost_inbound: Cell::default(),
             pulse: Cell::default(),
+            is_used: true.into(),
             route: Route::default(),
             socket: RefCell::default(),
             generation: Cell::default(),
@@ -154,6 +157,7 @@ impl Peer {
 
     pub(super) fn note_message(&self) {
         self.dials.set(0);
+        self.is_used.set(true);
     }
 
     /// Has `waker` woken by a hang-up and, if its connection `sends`, by a queued message.

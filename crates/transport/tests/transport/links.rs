@@ -223,3 +223,22 @@ fn a_secured_node_that_has_needed_half_of_its_links_makes_the_rest() {
         assert!(e.events.try_recv().is_err());
     });
 }
+
+#[test]
+fn a_link_is_closed_once_it_has_been_idle_for_a_whole_round_and_is_made_again_at_need() {
+    on_control_thread(async {
+        let (mut a, mut b) = OPEN.pair();
+        for _ in 0..3 {
+            a.say(b.id(), "one way");
+            b.hears(a.id(), "one way").await;
+            [&a, &b].iter().for_each(|node| node.links.close_idle(|_| false));
+        }
+
+        a.links.close_idle(|_| false);
+
+        assert_eq!(a.next().await, Event::Down(b.id(), Down::Reset));
+        assert_eq!(b.next().await, Event::Down(a.id(), Down::Reset));
+        b.say(a.id(), "again");
+        a.hears(b.id(), "again").await;
+    });
+}

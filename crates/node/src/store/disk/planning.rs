@@ -109,7 +109,8 @@ async fn ping(groups: Rc<Groups>, locator: Rc<Locator>) {
         let mut nodes = Vec::from_iter(groups.health.borrow().awaited());
         let is_eager = !nodes.is_empty();
         if Instant::now() >= next {
-            (nodes, next) = (groups.health.borrow_mut().pings(), Instant::now() + PING_INTERVAL);
+            let are_watched = groups.topology().is_large();
+            (nodes, next) = (groups.health.borrow_mut().pings(are_watched), Instant::now() + PING_INTERVAL);
         }
         nodes.into_iter().for_each(|node| locator.ping(node));
         match is_eager {

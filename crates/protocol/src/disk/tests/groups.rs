@@ -111,7 +111,7 @@ fn a_node_that_falls_silent_is_out_sooner_than_one_that_has_said_that_it_stops()
         assert_eq!(health.standing(at(0.0), &member), Standing::Unknown);
         health.heard(node(1), Report { condition: Condition::Working(Fill::Low), ..Report::default() });
         (0..60).find(|second| {
-            assert_eq!(health.pings(), [node(1)]);
+            assert_eq!(health.pings(false), [node(1)]);
             health.standing(at(f64::from(*second)), &Member { stopping, ..member.clone() }) == standing
         })
     };
