@@ -64,7 +64,7 @@ async fn a_dead_store_is_unavailable_and_its_watch_resumes_after_a_restart() -> 
 async fn a_watcher_that_was_cut_off_across_a_compaction_learns_who_was_forgotten() -> Result<()> {
     let etcd = start_etcd(1).await?;
     let (catalog, operator) = (connect(&etcd.endpoints()), connect(&etcd.endpoints()));
-    let dead = operator.join(&applicant("dead")).await?.member;
+    let dead = connect(&etcd.endpoints()).join(&applicant("dead")).await?.member;
     let mut watch = catalog.watch();
     next(&mut watch).await;
 
