@@ -182,11 +182,17 @@ impl Wanted {
         self.holders().any(|id| !sources.is_suspect(id))
     }
 
-    /// The holders from which it may be pulled now.
+    /// The holders from which it may be pulled now. If the best source has given a referral, that alone counts.
     pub(super) fn suppliers(&self, sources: &Sources) -> impl Iterator<Item = NodeId> {
         let answering = || self.candidates.iter().filter(|it| !sources.is_suspect(it.id));
         let holding = move || answering().filter(|it| it.standing == Standing::Holds);
+        let chain = answering().next().and_then(|best| match best.role {
+            Role::Referrer(to) if !sources.is_suspect(to) && self.is_forwarded_by(to) => Some(to),
+            _ => None,
+        });
         let is_chosen = move |candidate: &&Candidate| match candidate.role {
+            // The others may well be earlier members of that chain, whose links are taken by those behind them.
+            _ if chain.is_some() => chain == Some(candidate.id),
             Role::Source | Role::Forwarder => true,
             Role::Referrer(to) => sources.is_suspect(to) || !self.is_forwarded_by(to),
             Role::Straggler => answering()

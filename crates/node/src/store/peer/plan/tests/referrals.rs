@@ -53,6 +53,17 @@ fn a_forwarder_that_keeps_delivering_sends_everything() {
 }
 
 #[test]
+fn another_holder_is_left_alone_while_the_best_sources_chain_moves() {
+    let other = NodeId { key: NodeKey(99), ..A };
+    let (mut story, chunks) = referred(&[A, other]);
+    story.describe(other, &chunks);
+    assert_eq!(story.starts(&[]), []);
+
+    story.plan.link_down(story.now, B, Down::Refused);
+    assert_eq!(sources_of(&story.act(&[])), [other; 4]);
+}
+
+#[test]
 fn a_forwarder_whose_own_transfer_failed_is_asked_again() {
     let (mut story, chunks) = referred(&[A]);
     story.describe(B, &chunks[..1]);
