@@ -125,6 +125,7 @@ impl Trace {
             link_bytes_per_s: self.header.link_bytes_per_s,
             disk_bytes: self.header.host_disk_bytes.unwrap_or(0),
             disk_bytes_per_s: self.header.disk_bytes_per_s,
+            node_args: self.header.rail_args().collect(),
             ..ClusterOptions::default()
         })
     }

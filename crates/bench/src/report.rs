@@ -228,7 +228,7 @@ impl Waits {
             missed_blocks,
             miss_ratio: ratio(missed_blocks, sum(|turn| turn.expected)).unwrap_or(0.0),
             hit_ratio: ratio(sum(|turn| turn.found), sum(|turn| turn.asked)),
-            floor_ms: header.link_bytes_per_s.and_then(floor),
+            floor_ms: header.host_bytes_per_s().and_then(floor),
             bystander_max_ms: bystander_waits.reduce(f64::max).map(to_microsecond),
             bystander_missed_blocks: sum(|turn| if turn.bystander { turn.missed } else { 0 }),
             turn_skew: skew(&late_turns),

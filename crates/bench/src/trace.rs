@@ -4,6 +4,7 @@
 //! keeps time and never meets an event that it cannot make sense of.
 
 use std::io::BufRead;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub(crate) struct Header {
     state_blocks: Option<u32>,
     racks: Option<usize>,
     ranks: Option<u32>,
+    /// Each host has so many addresses, each with that rate.
+    links: Option<NonZeroU8>,
 }
 
 impl Header {
@@ -52,6 +55,16 @@ impl Header {
 
     pub(crate) fn ranks(&self) -> u32 {
         self.ranks.unwrap_or(1)
+    }
+
+    /// That of all of a host's links together.
+    pub(crate) fn host_bytes_per_s(&self) -> Option<u64> {
+        Some(self.link_bytes_per_s?.saturating_mul(self.links.map_or(1, NonZeroU8::get).into()))
+    }
+
+    /// A node's flags for its links after the first.
+    pub(crate) fn rail_args(&self) -> impl Iterator<Item = String> {
+        (2..=self.links.map_or(1, NonZeroU8::get)).map(|link| format!("--rails=127.0.0.{link}:0"))
     }
 
     pub(crate) fn has_state(&self) -> bool {

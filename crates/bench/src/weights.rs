@@ -279,7 +279,7 @@ impl Models {
                 floor_seconds: stage
                     .trace
                     .header
-                    .link_bytes_per_s
+                    .host_bytes_per_s()
                     .map(|rate| part_bytes as f64 / rate as f64),
                 source_copies: most_sent.unwrap_or(0) as f64 / bytes.max(1) as f64,
                 tail_ms_before: None,
@@ -314,7 +314,7 @@ impl Models {
     }
 
     fn timeout(&self, shards: &[Bytes]) -> Duration {
-        let rate = self.stage.trace.header.link_bytes_per_s.unwrap_or(u64::MAX).min(MODEST_BYTES_PER_S);
+        let rate = self.stage.trace.header.host_bytes_per_s().unwrap_or(u64::MAX).min(MODEST_BYTES_PER_S);
         let bytes: usize = shards.iter().map(Bytes::len).sum();
         TIMEOUT + Duration::from_secs_f64(bytes as f64 / rate as f64) * TIMEOUT_FLOORS
     }

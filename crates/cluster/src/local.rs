@@ -384,6 +384,7 @@ impl LocalCluster {
             "RACK",
             "ETCD_PREFIX",
             "LINK_RATE",
+            "RAILS",
             "CACHE_DISK",
             "CACHE_DIRS",
             "CACHE_DISK_RATE",

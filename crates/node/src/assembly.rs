@@ -78,8 +78,11 @@ async fn serve(
     security: Option<Security>,
     credentials: Option<Credentials>,
 ) -> Result<(), NodeError> {
-    let listener =
+    let mut listener =
         Listener::bind(config.listen).map_err(NodeError::doing(format!("listen on {}", config.listen)))?;
+    for &rail in &config.rails {
+        listener.add_rail(rail).map_err(NodeError::doing(format!("listen on {rail}")))?;
+    }
     let address = config.address(listener.local_addr().map_err(NodeError::doing("listen"))?);
     let catalog = Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials.as_ref())?;
     let certificates = Certificates::follow(&config, security.as_ref(), &catalog)?;

@@ -1,7 +1,6 @@
 //! What a node's links and streams share, across threads.
 
 use std::cmp::Ordering;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -9,9 +8,9 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey, Protocol, Protocols};
-use tensorkeel_shaper::Shaper;
 
 use crate::packing::PackingRule;
+use crate::rails::Rails;
 use crate::{Packing, Rdma, Security};
 
 /// This node's end of the network.
@@ -21,8 +20,7 @@ pub(crate) struct Endpoint {
     pub(crate) cluster: ClusterId,
     pub(crate) protocols: Protocols,
     pub(crate) security: Option<Security>,
-    pub(crate) outbound: Shaper,
-    pub(crate) inbound: Shaper,
+    pub(crate) rails: Rails,
     pub(crate) packing: PackingRule,
     pub(crate) rdma: Option<Arc<Rdma>>,
     pub(crate) sent_bytes: AtomicU64,
@@ -49,7 +47,7 @@ impl Endpoint {
         member: &Member,
         cluster: ClusterId,
         security: Option<Security>,
-        link_bytes_per_s: Option<NonZeroU64>,
+        rails: Rails,
         (packing, processors): (Packing, usize),
         rdma: Option<Arc<Rdma>>,
     ) -> Self {
@@ -59,9 +57,13 @@ impl Endpoint {
             cluster,
             protocols: member.protocols.unwrap_or(Protocols::OURS),
             security,
-            outbound: Shaper::new(link_bytes_per_s),
-            inbound: Shaper::new(link_bytes_per_s),
-            packing: PackingRule::new(packing, processors, link_bytes_per_s.map(NonZeroU64::get)),
+            packing: PackingRule::new(
+                packing,
+                processors,
+                rails.first().outbound.bytes_per_s(),
+                rails.all().len(),
+            ),
+            rails,
             rdma,
             sent_bytes: AtomicU64::new(0),
             partition: RwLock::default(),

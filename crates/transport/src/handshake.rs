@@ -7,6 +7,7 @@
 //! The caller picks the version, from the range in the callee's record. The preamble names it.
 
 use std::io;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, NodeId, Protocol, frame};
@@ -55,6 +56,9 @@ pub(crate) struct Serial(pub(crate) u64);
 
 /// The callee's first frame. It has a serial if the callee will send its own messages on this link.
 pub(crate) type Answer = Result<Option<Serial>, Refusal>;
+
+/// That on a stream. It has the addresses of the callee's rails, but for the first.
+pub(crate) type StreamAnswer = Result<Vec<SocketAddr>, Refusal>;
 
 /// Why a callee will not talk.
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
@@ -139,7 +143,7 @@ impl From<Refusal> for io::Error {
 }
 
 /// The frame that holds `answer`.
-pub(crate) fn encode_answer(answer: &Answer) -> Vec<u8> {
+pub(crate) fn encode_answer(answer: &Result<impl Serialize, Refusal>) -> Vec<u8> {
     let mut wire = Vec::new();
     frame::encode(answer, &mut wire);
     wire

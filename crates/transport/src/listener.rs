@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Serialize;
 use tensorkeel_core::{ClusterId, Member, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,6 +19,7 @@ use tracing::{debug, warn};
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, Refusal};
 use crate::handshake_queue::{HandshakeQueue, Seat};
+use crate::rails::{Rail, Rails};
 use crate::relay::Helper;
 use crate::tls::Tls;
 use crate::{Links, Packing, Rdma, Security, Streams, descriptors, socket};
@@ -33,6 +35,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A bound port. A node binds before it joins, because its address is part of its record.
 pub struct Listener {
     socket: std::net::TcpListener,
+    /// Those of the rails after the first.
+    rails: Vec<std::net::TcpListener>,
     security: Option<Security>,
     packing: (Packing, usize),
     rdma: Option<Arc<Rdma>>,
@@ -48,6 +52,13 @@ pub struct Transport {
     pub streams: Streams,
 }
 
+/// The port at which a caller has come in.
+#[derive(Clone)]
+struct Door {
+    rail: Arc<Rail>,
+    streams_only: bool,
+}
+
 impl Listener {
     /// Binds `address`, whose port may be 0, and makes room for many open files in this process.
     pub fn bind(address: impl ToSocketAddrs) -> io::Result<Self> {
@@ -59,11 +70,18 @@ impl Listener {
         socket.set_nonblocking(true)?;
         Ok(Self {
             socket: socket.into(),
+            rails: Vec::new(),
             security: None,
             packing: (Packing::default(), 1),
             rdma: None,
             streams_only: false,
         })
+    }
+
+    /// Also listens for streams at `address`, which is that of another network card. It may be called
+    /// for fewer than [`MAX_RAILS`](crate::MAX_RAILS).
+    pub fn add_rail(&mut self, address: SocketAddr) -> io::Result<()> {
+        Self::bind(address).map(|rail| self.rails.push(rail.socket))
     }
 
     /// With `security`, the transport talks only to those who prove that they are members.
@@ -93,18 +111,20 @@ impl Listener {
 
     /// Starts to answer as `member`. Call it inside a `LocalSet`, and subscribe before the next `await`.
     ///
-    /// `link_bytes_per_s` caps all traffic, each way.
+    /// `link_bytes_per_s` caps the traffic of each rail, each way.
     pub fn start(
         self,
         member: &Member,
         cluster: ClusterId,
         link_bytes_per_s: Option<u64>,
     ) -> io::Result<Transport> {
+        let addresses =
+            self.rails.iter().map(std::net::TcpListener::local_addr).collect::<io::Result<_>>()?;
         let endpoint = Arc::new(Endpoint::new(
             member,
             cluster,
             self.security,
-            link_bytes_per_s.and_then(NonZeroU64::new),
+            Rails::new(addresses, link_bytes_per_s.and_then(NonZeroU64::new)),
             self.packing,
             self.rdma,
         ));
@@ -114,12 +134,10 @@ impl Listener {
         if let Some(security) = &endpoint.security {
             spawn_local(end_withdrawn(security.reviews(), transport.clone()));
         }
-        spawn_local(accept(
-            TcpListener::from_std(self.socket)?,
-            endpoint,
-            transport.clone(),
-            self.streams_only,
-        ));
+        for (socket, rail) in [self.socket].into_iter().chain(self.rails).zip(endpoint.rails.all()) {
+            let door = Door { rail: rail.clone(), streams_only: self.streams_only || rail.place > 0 };
+            spawn_local(accept(TcpListener::from_std(socket)?, endpoint.clone(), transport.clone(), door));
+        }
         Ok(transport)
     }
 }
@@ -132,7 +150,7 @@ async fn end_withdrawn(mut reviews: watch::Receiver<()>, transport: Transport) {
     }
 }
 
-async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Transport, streams_only: bool) {
+async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Transport, door: Door) {
     let (handshake_queue, helper) =
         (Rc::new(HandshakeQueue::default()), Rc::new(Helper::new(endpoint.clone())));
     loop {
@@ -145,8 +163,9 @@ async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Trans
             }
         };
         let (endpoint, transport, helper) = (endpoint.clone(), transport.clone(), helper.clone());
+        let door = door.clone();
         let welcome = move |seat: Seat| async move {
-            let greeting = greet(socket, &seat, &endpoint, &transport, &helper, streams_only);
+            let greeting = greet(socket, &seat, &endpoint, &transport, &helper, door);
             let greeted = timeout(HELLO_TIMEOUT, greeting).await;
             match greeted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(()) => {}
@@ -164,13 +183,13 @@ async fn greet(
     endpoint: &Endpoint,
     transport: &Transport,
     helper: &Helper,
-    streams_only: bool,
+    Door { rail, streams_only }: Door,
 ) -> io::Result<()> {
     let mut opening = [0; frame::HEADER_BYTES];
     socket.read_exact(&mut opening).await?;
     if let Some(refusal) = Refusal::of_opening(&opening[..2], endpoint) {
         seat.complain(&refusal);
-        return dismiss(socket, &handshake::encode_answer(&Err(refusal))).await;
+        return dismiss(socket, &handshake::encode_answer(&Answer::Err(refusal))).await;
     }
     let mut tls = endpoint.security.as_ref().map(|security| security.callee(&opening)).transpose()?;
     let hello = match &mut tls {
@@ -193,7 +212,7 @@ async fn greet(
         Ok(admitted) => admitted,
         Err(refusal) => {
             seat.complain(&refusal);
-            return dismiss(socket, &on_the_wire(&Err(refusal), &mut tls)?).await;
+            return dismiss(socket, &on_the_wire(&Answer::Err(refusal), &mut tls)?).await;
         }
     };
     transport.links.learn(hello.from, &hello.from_address, protocol);
@@ -203,21 +222,21 @@ async fn greet(
     };
     match hello.purpose {
         Purpose::Relay(to) => {
-            helper.carry(hello.from, to, socket, &on_the_wire(&Ok(None), &mut tls)?).await?
+            helper.carry(hello.from, to, socket, &on_the_wire(&Answer::Ok(None), &mut tls)?).await?
         }
         Purpose::Link(serial) | Purpose::LinkVia(serial, _) => {
             transport.links.accept(hello.from, via, serial, socket, tls)
         }
         Purpose::Stream(service) | Purpose::StreamVia(service, _) | Purpose::FramedStream(service) => {
             let is_framed = matches!(hello.purpose, Purpose::FramedStream(_));
-            socket.write_all(&on_the_wire(&Ok(None), &mut tls)?).await?;
-            transport.streams.accept(hello.from, via, service, is_framed, socket, tls);
+            socket.write_all(&on_the_wire(&Ok(&endpoint.rails.addresses), &mut tls)?).await?;
+            transport.streams.accept(hello.from, via, service, is_framed, (socket, rail), tls);
         }
     }
     Ok(())
 }
 
-fn on_the_wire(answer: &Answer, tls: &mut Option<Box<Tls>>) -> io::Result<Vec<u8>> {
+fn on_the_wire(answer: &Result<impl Serialize, Refusal>, tls: &mut Option<Box<Tls>>) -> io::Result<Vec<u8>> {
     let answer = handshake::encode_answer(answer);
     let Some(tls) = tls else { return Ok(answer) };
     tls.seal(&answer).map(|()| tls.take_unsent())

@@ -43,13 +43,26 @@ pub(crate) struct PackingRule {
     /// How many transfers may keep busy.
     processors: u64,
     cap_bytes_per_s: Option<u64>,
+    /// They are taken to be equally fast.
+    rails: u64,
     /// What the interface with each local address reported, the first time that it was asked.
     interfaces: Mutex<HashMap<IpAddr, Option<u64>>>,
 }
 
 impl PackingRule {
-    pub(crate) fn new(setting: Packing, processors: usize, cap_bytes_per_s: Option<u64>) -> Self {
-        Self { setting, processors: processors as u64, cap_bytes_per_s, interfaces: Mutex::default() }
+    pub(crate) fn new(
+        setting: Packing,
+        processors: usize,
+        cap_bytes_per_s: Option<u64>,
+        rails: usize,
+    ) -> Self {
+        Self {
+            setting,
+            processors: processors as u64,
+            cap_bytes_per_s,
+            rails: rails as u64,
+            interfaces: Mutex::default(),
+        }
     }
 
     /// `link` keeps what is found out about the socket's interface.
@@ -70,7 +83,7 @@ impl PackingRule {
             return self.setting == Packing::Always;
         }
         let rate = self.cap_bytes_per_s.into_iter().chain(link_bytes_per_s()).min().unwrap_or(0);
-        let needed = rate.div_ceil(PROCESSOR_BYTES_PER_S);
+        let needed = rate.saturating_mul(self.rails).div_ceil(PROCESSOR_BYTES_PER_S);
         needed <= CHEAP_PROCESSORS || needed <= self.processors && needed <= idle()
     }
 }
@@ -101,7 +114,7 @@ mod tests {
     #[test]
     fn a_slow_link_is_packed_for_however_busy_the_processors_are() {
         let (slow, fast) = (Some(6_250_000_000), Some(25_000_000_000));
-        let packs = |setting, cap, link| PackingRule::new(setting, 1, cap).packs(|| link, || 0);
+        let packs = |setting, cap, link| PackingRule::new(setting, 1, cap, 1).packs(|| link, || 0);
         for (cap, link) in [(None, None), (None, slow), (slow, fast), (fast, slow)] {
             assert!(packs(Packing::Auto, cap, link) && !packs(Packing::Never, cap, link));
         }
@@ -111,7 +124,8 @@ mod tests {
     #[test]
     fn a_fast_link_is_packed_for_while_enough_processors_are_idle_and_may_be_used() {
         let packs = |gigabits: u64, processors, idle| {
-            PackingRule::new(Packing::Auto, processors, None).packs(|| Some(gigabits * 125_000_000), || idle)
+            PackingRule::new(Packing::Auto, processors, None, 1)
+                .packs(|| Some(gigabits * 125_000_000), || idle)
         };
         assert!(packs(200, 16, 8) && packs(400, 16, 100) && packs(800, 32, 100));
         assert!(!packs(200, 16, 7) && !packs(200, 4, 100) && !packs(800, 16, 100));

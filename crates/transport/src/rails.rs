@@ -78,7 +78,8 @@ impl Rails {
         let pairs = self.own[1..].iter().zip(&self.addresses).zip(far);
         let usable = pairs.filter(|(_, far)| far.failed_at.is_none_or(|at| at + REST <= now));
         let ways = usable.map(|((rail, near), far)| (rail, Some((near.ip(), far.address))));
-        let least_used = ways.chain([(self.first(), None)]).min_by_key(|(rail, _)| rail.tenants.load(Ordering::Relaxed));
+        let least_used =
+            ways.chain([(self.first(), None)]).min_by_key(|(rail, _)| rail.tenants.load(Ordering::Relaxed));
         let (rail, ends) = least_used.expect("the first rail leads to every peer");
         (Tenancy::on(rail), ends)
     }

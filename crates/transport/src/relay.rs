@@ -23,6 +23,7 @@ use tracing::debug;
 
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
+use crate::rails::Rail;
 use crate::tls::{Handshakes, Queue};
 use crate::{Urgency, socket};
 
@@ -140,7 +141,8 @@ impl Splice {
     }
 
     fn copy(&self, mut source: &std::net::TcpStream, mut sink: &std::net::TcpStream) -> io::Result<()> {
-        let Endpoint { inbound, outbound, sent_bytes, .. } = &*self.endpoint;
+        let Endpoint { rails, sent_bytes, .. } = &*self.endpoint;
+        let Rail { inbound, outbound, .. } = &**rails.first();
         let mut piece = vec![0; PIECE_BYTES.min(outbound.piece_bytes())];
         while let count @ 1.. = source.read(&mut piece)? {
             self.ends.iter().try_for_each(|&end| check_uncut(&self.endpoint, end))?;

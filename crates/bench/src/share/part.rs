@@ -94,7 +94,7 @@ fn rollouts(parts: &[Part], turns: &[TurnRecord]) -> Vec<Rollout> {
         let rollout = Rollout {
             hosts: loads.len() - failed_hosts,
             seconds: loads.iter().map(|load| load.ended - t).fold(0.0, f64::max),
-            floor_seconds: parts[0].header.link_bytes_per_s.map(|rate| bytes as f64 / rate as f64),
+            floor_seconds: parts[0].header.host_bytes_per_s().map(|rate| bytes as f64 / rate as f64),
             source_copies: most_sent as f64 / bytes.max(1) as f64,
             since_publish_seconds: None,
             publish_sent_bytes: None,

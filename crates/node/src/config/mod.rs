@@ -68,6 +68,8 @@ pub struct Config {
     pub saved_copies: u8,
     /// The limit on traffic with peers, each way.
     pub link_bytes_per_s: Option<u64>,
+    /// Where it listens on its other network cards.
+    pub rails: Vec<SocketAddr>,
     /// How many processors fetches may keep busy, and how many one feed of weights may.
     pub processors: usize,
     /// When bf16 numbers are sent packed.

@@ -18,13 +18,18 @@ impl Config {
     /// How the node proves itself to its peers, if it does.
     pub(crate) fn peer_security(&self) -> Result<Option<Security>, NodeError> {
         let Some(dir) = &self.certs else {
-            let is_exposed = !self.listen.ip().to_canonical().is_loopback();
+            let exposed = [&self.listen]
+                .into_iter()
+                .chain(&self.rails)
+                .find(|it| !it.ip().to_canonical().is_loopback());
             if self.encrypts_payloads() {
                 return Err(NodeError::NothingToEncryptWith);
-            } else if is_exposed && !self.insecure {
-                return Err(NodeError::Exposed(self.listen));
-            } else if is_exposed {
-                warn!(listen = %self.listen, "no certificates: whoever reaches this port can read and change everything");
+            } else if let Some(&address) = exposed
+                && !self.insecure
+            {
+                return Err(NodeError::Exposed(address));
+            } else if let Some(listen) = exposed {
+                warn!(%listen, "no certificates: whoever reaches this port can read and change everything");
             }
             return Ok(None);
         };

@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer};
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
 use tensorkeel_core::{Member, Name};
-use tensorkeel_transport::Packing;
+use tensorkeel_transport::{MAX_RAILS, Packing};
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
 use crate::HttpConfig;
@@ -106,10 +106,17 @@ pub struct Settings {
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    // Four capped cards cut a long fetch to about a third: journal/rails.md. Off because a node cannot tell
+    // which cards lead to its peers. Set it on hosts that have several, unless they use RDMA.
+    /// The addresses of this host's other network cards, separated by commas. Payloads also go over each of them,
+    /// to the card at the same place in a peer's list
+    #[arg(help_heading = "The network")]
+    #[arg(long, env = "TENSORKEEL_RAILS", value_name = "IP:PORT", value_delimiter = ',')]
+    pub rails: Option<Vec<String>>,
     // With a rate, background traffic yields to turns, and packing and relays go by it. Off because it is
     // also a cap. Set it to the link's rate if rollouts share that with turns, or to imitate a slower link.
     // The gain was not measured, only that the cap holds: journal/links-and-rates.md.
-    /// Limits traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
+    /// Limits each card's traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
@@ -414,6 +421,7 @@ impl Settings {
                 humantime::parse_duration(text).ok().filter(|lease| allowed.contains(lease))
             })
             .unwrap_or(Duration::from_millis(300)),
+            rails: check_rails(self.rails.or(file.rails).unwrap_or_default())?,
             link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", rate),
             processors: setting!(processors, "a whole number of at least 1", |text| {
                 text.parse().ok().filter(|&count| count > 0)
@@ -490,6 +498,16 @@ fn check<T>(
     // What comes before an @ may be a password.
     let shown = || value.rsplit_once('@').map_or(value.to_owned(), |(_, rest)| format!("...@{rest}"));
     parse(value).ok_or_else(|| ConfigError::Value { setting, value: shown(), expected })
+}
+
+fn check_rails(rails: Vec<String>) -> Result<Vec<SocketAddr>, ConfigError> {
+    let address = |text: &String| parsed::<SocketAddr>(text).filter(|it| !it.ip().is_unspecified());
+    check(
+        "rails",
+        &rails.join(","),
+        "up to 15 cards' addresses, such as 10.0.1.17:7422,10.0.2.17:7422",
+        |_| rails.iter().map(address).collect::<Option<_>>().filter(|_| rails.len() < MAX_RAILS),
+    )
 }
 
 fn check_dirs(dirs: Vec<PathBuf>) -> Result<Vec<PathBuf>, ConfigError> {

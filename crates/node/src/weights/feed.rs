@@ -76,8 +76,12 @@ struct StopOnDrop(Arc<OpenStreams>);
 
 impl Transfer {
     /// Runs until all its chunks are here. Dropping the future stops it.
-    pub(super) async fn run(self, link_bytes_per_s: Option<u64>, processors: usize) -> Result<(), Fault> {
-        let lanes = self.lanes(link_bytes_per_s, processors);
+    pub(super) async fn run(
+        self,
+        (link_bytes_per_s, rails): (Option<u64>, usize),
+        processors: usize,
+    ) -> Result<(), Fault> {
+        let lanes = self.lanes((link_bytes_per_s, rails), processors);
         let (feed, stop) = (Arc::new(self), StopOnDrop(Arc::new(Mutex::new(Some(Vec::new())))));
         let lanes =
             (0..lanes).map(|number| Lane { feed: feed.clone(), number, lanes, streams: stop.0.clone() });
@@ -91,8 +95,9 @@ impl Transfer {
         })
     }
 
-    fn lanes(&self, link_bytes_per_s: Option<u64>, processors: usize) -> usize {
-        let for_link = link_bytes_per_s.map_or(u64::MAX, |rate| rate.div_ceil(LANE_BYTES_PER_S));
+    fn lanes(&self, (link_bytes_per_s, rails): (Option<u64>, usize), processors: usize) -> usize {
+        let for_link = link_bytes_per_s
+            .map_or(u64::MAX, |rate| rate.div_ceil(LANE_BYTES_PER_S).next_multiple_of(rails as u64));
         let for_bytes = self.shards.iter().map(|(_, shard, _)| shard.blob.len).sum::<u64>() / MIN_LANE_BYTES;
         let for_cores = thread::available_parallelism().map_or(1, |cores| cores.get() / 2);
         let for_all_stripes =

@@ -379,7 +379,7 @@ impl Spread {
         });
         let received = Arc::<Received>::default();
         let transfer = Transfer { topic: self.topic, source, shards, stripe, received: received.clone() };
-        let transfer = transfer.run(links.bytes_per_s(), self.weights.processors);
+        let transfer = transfer.run((links.bytes_per_s(), links.rails()), self.weights.processors);
         let (this, news) = (Rc::downgrade(self), received.clone());
         let task = spawn_local(async move {
             let outcome = transfer.await;

@@ -99,7 +99,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
         write_budget_bytes_per_s: args.write_budget.map(|rate| rate.0),
         dir: args.dir,
         secure: args.secure,
-        node_args: args.node_args,
+        node_args: [fitting.node_args.clone(), args.node_args].concat(),
         keep_files: args.keep_files || fitting.keep_files,
         ..fitting
     };

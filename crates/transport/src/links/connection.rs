@@ -193,7 +193,7 @@ impl Connection {
         ready!(self.read_pause.poll(cx));
         let links = self.links.clone();
         let mut shared = links.read_buffer.borrow_mut();
-        let limit = shared.len().min(links.endpoint.inbound.piece_bytes());
+        let limit = shared.len().min(links.endpoint.rails.first().inbound.piece_bytes());
         let mut buffer = ReadBuf::uninit(&mut shared[..limit]);
         ready!(Pin::new(socket).poll_read(cx, &mut buffer))?;
         let arrived = buffer.filled_mut();
@@ -207,7 +207,7 @@ impl Connection {
             links.reads.update(|reads| reads.wrapping_add(1));
             self.peer.pulse.set(links.reads.get());
         }
-        self.read_pause.set(links.endpoint.inbound.charge(arrived.len()));
+        self.read_pause.set(links.endpoint.rails.first().inbound.charge(arrived.len()));
         let mut gathered = std::mem::take(&mut self.unfinished_frame);
         self.unfinished_frame = if gathered.is_empty() && self.tls.is_none() {
             self.take_frames(arrived)?.to_vec()
@@ -261,7 +261,7 @@ impl Connection {
         ready!(self.write_pause.poll(cx));
         ready!(socket.poll_write_ready(cx))?;
         let endpoint = &self.links.endpoint;
-        let limit = endpoint.outbound.piece_bytes();
+        let limit = endpoint.rails.first().outbound.piece_bytes();
         let write = |bytes: &[u8]| socket.try_write(&bytes[..bytes.len().min(limit)]);
         let written = match &mut self.tls {
             None => self.peer.drain(write),
@@ -279,7 +279,7 @@ impl Connection {
         match written {
             Ok(count) => {
                 endpoint.sent_bytes.fetch_add(count as u64, Ordering::Relaxed);
-                self.write_pause.set(endpoint.outbound.charge(count));
+                self.write_pause.set(endpoint.rails.first().outbound.charge(count));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(error) => return Poll::Ready(Err(error)),

@@ -288,12 +288,17 @@ impl Links {
 
     /// All the payload that has gone before background traffic, both ways. It is zero without a cap.
     pub fn turn_bytes(&self) -> u64 {
-        self.endpoint.outbound.turn_bytes() + self.endpoint.inbound.turn_bytes()
+        self.endpoint.rails.all().iter().map(|it| it.outbound.turn_bytes() + it.inbound.turn_bytes()).sum()
     }
 
-    /// The cap on this node's traffic, each way.
+    /// The cap on this node's traffic over all its rails, each way.
     pub fn bytes_per_s(&self) -> Option<u64> {
-        self.endpoint.outbound.bytes_per_s()
+        Some(self.endpoint.rails.first().outbound.bytes_per_s()?.saturating_mul(self.rails() as u64))
+    }
+
+    /// How many network cards this node uses.
+    pub fn rails(&self) -> usize {
+        self.endpoint.rails.all().len()
     }
 
     /// A number that changes whenever anything arrives on the link with `peer`, even part of a message.

@@ -57,7 +57,7 @@ impl Stream {
         }
         let mut offset = range.start;
         while offset < range.end {
-            let len = ((range.end - offset) as usize).min(self.endpoint.outbound.piece_bytes());
+            let len = ((range.end - offset) as usize).min(self.rail.outbound.piece_bytes());
             self.pay_out(len, urgency, |socket, left| match self.cipher() {
                 Some(cipher) => cipher.borrow_mut().write_file(socket, file, &mut offset, left),
                 None => Ok(sendfile(socket, file, Some(&mut offset), left)?),

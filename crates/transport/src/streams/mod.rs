@@ -28,9 +28,10 @@ use self::framed::Framed;
 pub use self::packed::PACKED_PIECE_BYTES;
 use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
-use self::stream::Layers;
 pub use self::stream::{Canceller, Stream};
+use self::stream::{DEFAULT_TIMEOUT, Layers};
 use crate::endpoint::{Endpoint, Whereabouts};
+use crate::rails::{Ends, Rail, Tenancy};
 use crate::relay::{self, STALL};
 use crate::socket::{self, CONNECT_TIMEOUT};
 use crate::tls::{Handshakes, Tls};
@@ -108,23 +109,59 @@ impl Streams {
     /// The same, for a caller that has others to turn to.
     pub fn connect_within(&self, to: NodeId, service: Service, timeout: Duration) -> io::Result<Stream> {
         let via = self.0.endpoint.via(to).filter(|_| service.may_relay());
-        while let Some(stream) = self.take_pooled(to, via, service) {
-            if !stream.is_quiet() {
-                continue;
+        let endpoint = &self.0.endpoint;
+        let is_spread = via.is_none() && service.is_cheap_to_repeat();
+        let (mut tenancy, ends) = if is_spread {
+            endpoint.rails.choose(Instant::now(), to)
+        } else {
+            (Tenancy::on(endpoint.rails.first()), None)
+        };
+        let on_its_rail = ends.and_then(|ends| {
+            self.reuse(to, None, service, &tenancy.0, timeout)
+                .or_else(|| self.dial_on(&tenancy.0, ends, to, service))
+        });
+        let mut stream = match on_its_rail {
+            Some(stream) => stream,
+            None => {
+                tenancy = Tenancy::on(endpoint.rails.first());
+                self.reuse(to, via, service, &tenancy.0, timeout)
+                    .map_or_else(|| self.dial(to, via, service, timeout), Ok)?
             }
-            if socket::is_answered(&stream.wire.socket, STALL.min(timeout)) {
-                return Ok(stream);
-            }
-            // A firewall has forgotten it, and then probably the older ones too.
-            self.0.pool.lock().retain(|(_, stream)| !stream.leads_to(to, via, service));
+        };
+        stream.tenancy = Some(tenancy);
+        Ok(stream)
+    }
+
+    fn reuse(
+        &self,
+        to: NodeId,
+        via: Option<NodeId>,
+        service: Service,
+        rail: &Rail,
+        timeout: Duration,
+    ) -> Option<Stream> {
+        let suits = |stream: &Stream| stream.rail.place == rail.place && stream.leads_to(to, via, service);
+        let stream = std::iter::from_fn(|| self.take_pooled(suits)).find(Stream::is_quiet)?;
+        if socket::is_answered(&stream.wire.socket, STALL.min(timeout)) {
+            return Some(stream);
         }
-        self.dial(to, via, service, timeout)
+        // A firewall has forgotten it, and then probably the older ones too.
+        self.0.pool.lock().retain(|(_, stream)| !suits(stream));
+        None
     }
 
     /// Adds streams to `to`, one after another, until the pool has `count` that have been greeted. It blocks.
     pub fn stock(&self, to: NodeId, service: Service, count: usize) -> io::Result<()> {
         let pooled = self.0.pool.lock().iter().filter(|(_, it)| it.leads_to(to, None, service)).count();
+        let mut tenancies = Vec::new();
         for _ in pooled..count {
+            let (tenancy, ends) = self.0.endpoint.rails.choose(Instant::now(), to);
+            let on_its_rail = ends.and_then(|ends| self.dial_on(&tenancy.0, ends, to, service));
+            tenancies.push(tenancy);
+            if let Some(stream) = on_its_rail {
+                self.release(stream);
+                continue;
+            }
             let mut stream = self.dial(to, None, service, CONNECT_TIMEOUT)?;
             // Streams that nobody needs yet must not take up a helper's places.
             if !stream.leads_to(to, None, service) {
@@ -136,6 +173,25 @@ impl Streams {
         Ok(())
     }
 
+    /// A greeted stream on a rail that is not the first. No failure there says anything about the peer.
+    fn dial_on(&self, rail: &Arc<Rail>, (near, far): Ends, to: NodeId, service: Service) -> Option<Stream> {
+        let call = || {
+            let socket = socket::open(far)?;
+            socket.bind(&SocketAddr::new(near, 0).into())?;
+            socket.connect_timeout(&far.into(), STALL)?;
+            let mut stream =
+                Stream::call(self.0.endpoint.clone(), rail.clone(), to, None, service, socket.into())?;
+            stream.set_timeout(STALL)?;
+            stream.take_answer(Urgency::Turn)?;
+            stream.set_timeout(DEFAULT_TIMEOUT).map(|()| stream)
+        };
+        let give_up = |error: &io::Error| {
+            warn!(?to, %far, %error, "a rail does not lead to a peer, so the others carry its share");
+            self.0.endpoint.rails.rest(Instant::now(), to, far);
+        };
+        call().inspect_err(give_up).ok()
+    }
+
     fn dial(
         &self,
         to: NodeId,
@@ -144,6 +200,7 @@ impl Streams {
         timeout: Duration,
     ) -> io::Result<Stream> {
         let (endpoint, may_relay) = (&self.0.endpoint, service.may_relay());
+        let rail = endpoint.rails.first().clone();
         let address = match endpoint.locate(to) {
             Whereabouts::At(address) => address,
             Whereabouts::Unknown => return Err(io::Error::other(format!("{to:?} has no known address"))),
@@ -151,20 +208,20 @@ impl Streams {
         };
         if via.is_none() {
             match self.connect_directly(to, &address, if may_relay { STALL } else { timeout }) {
-                Ok(socket) => return Stream::call(endpoint.clone(), to, None, service, socket),
+                Ok(socket) => return Stream::call(endpoint.clone(), rail, to, None, service, socket),
                 Err(error) if may_relay && error.kind() == io::ErrorKind::TimedOut => {}
                 // A firewall may refuse too. Mostly the peer is dead, so few are asked and not for long.
                 Err(error) if may_relay && error.kind() == io::ErrorKind::ConnectionRefused => {
                     let around = self.connect_somehow(to, &address, None, &[to], timeout.min(2 * STALL));
                     let (socket, via) = around.map_err(|_| error)?;
-                    return Stream::call(endpoint.clone(), to, via, service, socket);
+                    return Stream::call(endpoint.clone(), rail, to, via, service, socket);
                 }
                 Err(error) => return Err(error),
             }
         }
         let (socket, via) =
             self.connect_somehow(to, &address, via, &[to, endpoint.id], timeout.saturating_sub(STALL))?;
-        Stream::call(endpoint.clone(), to, via, service, socket)
+        Stream::call(endpoint.clone(), rail, to, via, service, socket)
     }
 
     fn connect_directly(&self, to: NodeId, address: &str, timeout: Duration) -> io::Result<TcpStream> {
@@ -236,7 +293,7 @@ impl Streams {
         via: Option<NodeId>,
         service: Service,
         is_framed: bool,
-        socket: tokio::net::TcpStream,
+        (socket, rail): (tokio::net::TcpStream, Arc<Rail>),
         tls: Option<Box<Tls>>,
     ) {
         let Some(handler) = self.0.handlers.read().get(&service).cloned() else {
@@ -249,7 +306,7 @@ impl Streams {
         let framed = (is_framed && sealed.is_none()).then(|| Framed::new(endpoint.rdma.clone()));
         tokio::task::spawn_local(async move {
             if let Err(error) =
-                (Served { endpoint, peer, via, service, handler, workers, threads, share, admission })
+                (Served { endpoint, rail, peer, via, service, handler, workers, threads, share, admission })
                     .run(socket, Layers { sealed, framed })
                     .await
             {
@@ -274,11 +331,11 @@ impl Streams {
         share
     }
 
-    fn take_pooled(&self, to: NodeId, via: Option<NodeId>, service: Service) -> Option<Stream> {
+    fn take_pooled(&self, suits: impl Fn(&Stream) -> bool) -> Option<Stream> {
         let mut pool = self.0.pool.lock();
         while pool.pop_front_if(|(since, _)| since.elapsed() > MAX_POOLED_TIME).is_some() {}
         // The newest is the likeliest to have a thread waiting at the other end.
-        let index = pool.iter().rposition(|(_, stream)| stream.leads_to(to, via, service))?;
+        let index = pool.iter().rposition(|(_, stream)| suits(stream))?;
         pool.remove(index).map(|(_, stream)| stream)
     }
 }
@@ -300,8 +357,16 @@ mod tests {
 
     /// Runs `story` on a thread, with a caller's streams and a callee that echoes a number after as many seconds.
     async fn with_callee<T: Send + 'static>(story: impl FnOnce(Streams, NodeId) -> T + Send + 'static) -> T {
+        with_callee_on_rails(1, story).await
+    }
+
+    async fn with_callee_on_rails<T: Send + 'static>(
+        rails: u8,
+        story: impl FnOnce(Streams, NodeId) -> T + Send + 'static,
+    ) -> T {
         let start = |name| {
-            let listener = Listener::bind("127.0.0.1:0").unwrap();
+            let mut listener = Listener::bind("127.0.0.1:0").unwrap();
+            (2..=rails).for_each(|rail| listener.add_rail(([127, 0, 0, rail], 0).into()).unwrap());
             let address = listener.local_addr().unwrap().to_string();
             let member = Member::new(Name::new(name).unwrap(), Incarnation(1), address);
             (listener.start(&member, ClusterId(7), None).unwrap(), member)
@@ -329,6 +394,47 @@ mod tests {
     fn echo(stream: &mut Stream, seconds: u8) -> io::Result<u8> {
         stream.send(&seconds, Urgency::Turn)?;
         stream.receive(Urgency::Turn)
+    }
+
+    #[tokio::test]
+    async fn streams_that_are_in_use_together_take_a_rail_each() {
+        let began = Instant::now();
+        let story = move |streams: Streams, callee| {
+            streams.stock(callee, Service::Chunks, 1)?;
+            // A starved machine may answer too late, and that rail then rests.
+            loop {
+                let connect = |_| streams.connect(callee, Service::Chunks);
+                let mut ends = Vec::new();
+                for mut stream in (0..3).map(connect).collect::<io::Result<Vec<_>>>()? {
+                    echo(&mut stream, 0)?;
+                    let socket = &stream.wire.socket;
+                    ends.push(format!("{} {}", socket.local_addr()?.ip(), socket.peer_addr()?.ip()));
+                    streams.release(stream);
+                }
+                if ends == ["127.0.0.2 127.0.0.2", "127.0.0.3 127.0.0.3", "127.0.0.1 127.0.0.1"] {
+                    return io::Result::Ok(());
+                }
+                assert!(began.elapsed() < Duration::from_secs(100), "{ends:?}");
+                std::thread::sleep(STALL);
+            }
+        };
+        with_callee_on_rails(3, story).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_rail_whose_address_is_anothers_or_nobodys_is_left_out() {
+        let story = |streams: Streams, callee| {
+            let (rails, mute) = (&streams.0.endpoint.rails, std::net::TcpListener::bind("127.0.0.1:0")?);
+            let closed = socket::open(mute.local_addr()?)?;
+            closed.bind(&SocketAddr::from(([127, 0, 0, 9], 0)).into())?;
+            let wrong = [rails.addresses[0], mute.local_addr()?, closed.local_addr()?.as_socket().unwrap()];
+            rails.learn(callee, wrong.into());
+
+            let connect = |_| streams.connect(callee, Service::Chunks);
+            let mut all = (0..4).map(connect).collect::<io::Result<Vec<_>>>()?;
+            all.iter_mut().map(|it| Ok((it.rail.place, echo(it, 0)?))).collect::<io::Result<Vec<_>>>()
+        };
+        assert_eq!(with_callee_on_rails(4, story).await.unwrap(), [(0, 0); 4]);
     }
 
     #[tokio::test]

@@ -13,6 +13,7 @@ use super::stream::Layers;
 use super::{Service, Stream};
 use crate::Workers;
 use crate::endpoint::Endpoint;
+use crate::rails::Rail;
 use crate::tls::{Admission, withdrawn};
 
 /// Further exchanges wait until a thread is free.
@@ -29,6 +30,7 @@ pub(super) type Handler = Arc<dyn Fn(NodeId, &mut Stream) -> io::Result<()> + Se
 #[derive(Clone)]
 pub(super) struct Served {
     pub(super) endpoint: Arc<Endpoint>,
+    pub(super) rail: Arc<Rail>,
     pub(super) peer: NodeId,
     pub(super) via: Option<NodeId>,
     pub(super) service: Service,
@@ -47,8 +49,15 @@ impl Served {
             let permit = self.threads.acquire().await.map_err(io::Error::other)?;
             let (busy, this) = (socket.into_std()?, self.clone());
             busy.set_nonblocking(false)?;
-            let mut stream =
-                Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, busy, layers)?;
+            let mut stream = Stream::new(
+                self.endpoint.clone(),
+                self.rail.clone(),
+                self.peer,
+                self.via,
+                self.service,
+                busy,
+                layers,
+            )?;
             stream.admission = self.admission.clone();
             let (hand_back, handed_back) = oneshot::channel();
             self.workers.run(move || drop(hand_back.send((this.serve_while_busy(&mut stream), stream))))?;

@@ -20,12 +20,13 @@ use super::Service;
 use super::framed::Framed;
 use super::sealed::Sealed;
 use crate::endpoint::Endpoint;
-use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
+use crate::handshake::{self, Hello, Purpose, StreamAnswer, invalid_data};
+use crate::rails::{Rail, Tenancy};
 use crate::rdma::Setback;
 use crate::tls::{Admission, withdrawn};
 use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a stream that an injected partition has stalled looks again.
 const STALL_CHECK: Duration = Duration::from_millis(5);
 /// A read that waits looks at least this often at whether the network still carries its connection.
@@ -36,6 +37,9 @@ const MESSAGE_STEP_BYTES: usize = 64 << 10;
 /// A connection for payloads, over TCP or RDMA. One end writes a payload at a time. After an error it is of no further use.
 pub struct Stream {
     pub(super) endpoint: Arc<Endpoint>,
+    pub(super) rail: Arc<Rail>,
+    /// A caller's, while it is out of the pool.
+    pub(super) tenancy: Option<Tenancy>,
     pub(super) peer: NodeId,
     /// The helper, if this is a relay.
     via: Option<NodeId>,
@@ -84,6 +88,7 @@ pub(super) struct Wire {
 impl Stream {
     pub(super) fn new(
         endpoint: Arc<Endpoint>,
+        rail: Arc<Rail>,
         peer: NodeId,
         via: Option<NodeId>,
         service: Service,
@@ -94,6 +99,8 @@ impl Stream {
         let wire = Arc::new(Wire { socket, cancelled: AtomicBool::new(false) });
         let mut stream = Self {
             endpoint,
+            rail,
+            tenancy: None,
             peer,
             via,
             service,
@@ -116,6 +123,7 @@ impl Stream {
     /// cancelled, so that a paused callee blocks nobody here.
     pub(super) fn call(
         endpoint: Arc<Endpoint>,
+        rail: Arc<Rail>,
         peer: NodeId,
         via: Option<NodeId>,
         service: Service,
@@ -135,7 +143,10 @@ impl Stream {
                 (Stage::AwaitsAnswer, None)
             }
         };
-        Ok(Self { stage, ..Self::new(endpoint, peer, via, service, socket, Layers { sealed, framed })? })
+        Ok(Self {
+            stage,
+            ..Self::new(endpoint, rail, peer, via, service, socket, Layers { sealed, framed })?
+        })
     }
 
     /// Makes sure of the callee before anything is sent to it.
@@ -161,13 +172,13 @@ impl Stream {
         self.introduce()?;
         self.stage = Stage::Greeted;
         let framed = self.framed.take();
-        let answer: Answer = match self.sealed {
+        let answer: StreamAnswer = match self.sealed {
             None => self.receive_within(handshake::MAX_BYTES, urgency)?,
             Some(_) => frame::decode(&self.hear(Sealed::first_frame)?).map_err(invalid_data)?,
         };
         self.framed = framed;
         self.sealed.take_if(|sealed| !sealed.get_mut().covers_payloads());
-        Ok(answer.map(drop)?)
+        Ok(answer.map(|rails| self.endpoint.rails.learn(self.peer, rails))?)
     }
 
     /// Runs a step of the TLS greeting that waits for the callee.
@@ -242,7 +253,7 @@ impl Stream {
             self.framed = Some(framed);
             return outcome;
         }
-        let len = buffer.len().min(self.endpoint.inbound.piece_bytes());
+        let len = buffer.len().min(self.rail.inbound.piece_bytes());
         let outcome = self.await_bytes(|mut socket| match self.cipher() {
             Some(cipher) => cipher.borrow_mut().read(socket, &mut buffer[..len]),
             None => socket.read(&mut buffer[..len]),
@@ -252,7 +263,7 @@ impl Stream {
         }
         self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         let count = outcome?;
-        self.pass(&self.endpoint.inbound, count, urgency);
+        self.pass(&self.rail.inbound, count, urgency);
         Ok(count)
     }
 
@@ -289,7 +300,7 @@ impl Stream {
         parts: impl IntoIterator<Item = &'a [u8]>,
         urgency: Urgency,
     ) -> io::Result<()> {
-        let piece_bytes = self.endpoint.outbound.piece_bytes();
+        let piece_bytes = self.rail.outbound.piece_bytes();
         let (mut piece, mut len) = (SmallVec::<[_; 4]>::new(), 0);
         for mut part in parts {
             while !part.is_empty() {
@@ -326,7 +337,7 @@ impl Stream {
         urgency: Urgency,
         mut write: impl FnMut(&TcpStream, usize) -> io::Result<usize>,
     ) -> io::Result<()> {
-        self.pass(&self.endpoint.outbound, len, urgency);
+        self.pass(&self.rail.outbound, len, urgency);
         while len > 0 {
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
             let count = self.transfer(|socket| write(socket, len))?;
@@ -414,7 +425,7 @@ impl Stream {
         }
         self.set_timeout(DEFAULT_TIMEOUT).ok()?;
         let wire = Arc::into_inner(self.wire).filter(|wire| !wire.cancelled.load(Ordering::Relaxed))?;
-        Some(Self { wire: Arc::new(wire), express: false, began: None, ..self })
+        Some(Self { wire: Arc::new(wire), express: false, began: None, tenancy: None, ..self })
     }
 
     /// Repeats `read` until the timeout is up. A firewall may forget one connection while all the others work, so

@@ -96,7 +96,7 @@ impl Fetcher {
         streams.serve(Service::Chunks, move |receiver, stream| {
             serve::send_chunks(&arena, &offers, receiver, stream)
         });
-        let limits = Limits::new(processors, links.bytes_per_s());
+        let limits = Limits::new(processors, links.bytes_per_s()).on_rails(links.rails());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
             preconnector: Preconnector::default(),

@@ -34,7 +34,8 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
         directory("socket", config.socket.parent().unwrap_or(Path::new("/"))),
     ];
     findings.extend(config.cache_disk.iter().flat_map(|disk| drives(disk, is_running)));
-    let ports = config.http.iter().map(|http| http.listen).chain([config.listen]);
+    let ports =
+        config.http.iter().map(|http| http.listen).chain([config.listen]).chain(config.rails.iter().copied());
     // Each is kept until all have been tried, since the node needs them at once.
     let listeners = Vec::from_iter(ports.filter(|_| !is_running).map(port));
     findings.extend(listeners.into_iter().filter_map(Result::err));
@@ -96,7 +97,7 @@ fn security(config: &Config) -> Finding {
                 .warn_if(expiry < SystemTime::now() + RENEWAL_NOTICE, "renew them, as the runbook says")
         }
         (Ok(_), _) => Finding::new("security", format!("no certificates, listening on {}", config.listen))
-            .warn_if(!config.listen.ip().is_loopback(), fix),
+            .warn_if(config.rails.iter().chain([&config.listen]).any(|it| !it.ip().is_loopback()), fix),
     }
 }
 

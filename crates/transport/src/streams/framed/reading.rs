@@ -108,7 +108,7 @@ impl Framed {
     ) -> io::Result<usize> {
         let (peer, wire) = (stream.peer, stream.wire.clone());
         let Some((rdma, connection)) = self.rdma.as_ref().zip(self.connection.take()) else { return Ok(0) };
-        let (limit, mut asked) = (limit.min(stream.endpoint.inbound.piece_bytes()), Ok(()));
+        let (limit, mut asked) = (limit.min(stream.rail.inbound.piece_bytes()), Ok(()));
         let outcome = if rdma.is_avoided(peer, connection.path) {
             drop(connection);
             Err(None)
@@ -125,7 +125,7 @@ impl Framed {
                 rdma.worked(peer, connection.path);
                 rdma.received_bytes.fetch_add(count as u64, Relaxed);
                 self.connection = Some(connection);
-                stream.pass(&stream.endpoint.inbound, count, urgency);
+                stream.pass(&stream.rail.inbound, count, urgency);
                 return Ok(count);
             }
             Err(Some(Broken { reason: None, .. })) => return Ok(0),

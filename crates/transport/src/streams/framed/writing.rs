@@ -41,8 +41,8 @@ impl Framed {
             && self.connect(stream, &rdma, urgency)?
         {
             // The link's rate is waited for here, since the reader would take a wait within a payload for a stall.
-            let len = rest.len.min(stream.endpoint.outbound.piece_bytes());
-            stream.pass(&stream.endpoint.outbound, len, urgency);
+            let len = rest.len.min(stream.rail.outbound.piece_bytes());
+            stream.pass(&stream.rail.outbound, len, urgency);
             let taken = self.send_payload(stream, &rdma, &mut rest, len, urgency)?;
             stream.endpoint.sent_bytes.fetch_add(taken as u64, Relaxed);
             rdma.sent_bytes.fetch_add(taken as u64, Relaxed);

@@ -99,10 +99,17 @@ impl Limits {
             is_rate_known: true,
             // Other control messages wait behind a reply, so it may take a millisecond of the link.
             inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
-            transfer_bytes: MIN_TRANSFER_BYTES,
+            // On a fast link, smaller ones would keep the control thread busy.
+            transfer_bytes: (rate / 1000).clamp(MIN_TRANSFER_BYTES, MAX_TRANSFER_BYTES),
             // The link is the limit, and not the processors.
             wide_bytes: None,
         }
+    }
+
+    /// The same, with as many lanes for each of so many rails. With fewer than two, one would idle between transfers.
+    pub(in crate::store::peer) fn on_rails(self, rails: usize) -> Self {
+        let lanes = if rails > 1 { (self.lanes / rails).max(2) * rails } else { self.lanes };
+        Self { lanes, ..self }
     }
 
     /// How long the link takes to carry `bytes`.
