@@ -34,7 +34,10 @@ impl Stream {
         let mut gathered = Vec::new();
         for adjacent in parts.chunk_by(|(before, _), (after, _)| before.end == after.start) {
             let range = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
-            if range.end - range.start < MIN_UNCOPIED_BYTES || self.framed.is_some() {
+            if range.end - range.start < MIN_UNCOPIED_BYTES
+                || self.framed.is_some()
+                || self.cipher().is_some()
+            {
                 gathered.extend(adjacent.iter().map(|(_, bytes)| *bytes));
             } else {
                 self.write_all_vectored(gathered.drain(..), urgency)?;
@@ -52,16 +55,11 @@ impl Stream {
         owner: Arc<dyn Send + Sync>,
         urgency: Urgency,
     ) -> io::Result<()> {
-        if self.cipher().is_none() {
-            self.lent.push(owner);
-        }
+        self.lent.push(owner);
         let mut offset = range.start;
         while offset < range.end {
             let len = ((range.end - offset) as usize).min(self.rail.outbound.piece_bytes());
-            self.pay_out(len, urgency, |socket, left| match self.cipher() {
-                Some(cipher) => cipher.borrow_mut().write_file(socket, file, &mut offset, left),
-                None => Ok(sendfile(socket, file, Some(&mut offset), left)?),
-            })?;
+            self.pay_out(len, urgency, |socket, left| Ok(sendfile(socket, file, Some(&mut offset), left)?))?;
         }
         Ok(())
     }

@@ -1,29 +1,35 @@
 //! TLS on a blocking socket: a stream's greeting and, if they are encrypted, its payloads.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice, Read, Write};
 use std::net::TcpStream;
-use std::os::fd::BorrowedFd;
 use std::sync::Arc;
-
-use rustix::io::pread;
 
 use crate::tls::{Admission, Tls};
 
 /// How much passes through the cipher at a time. Every copy of it stays in the processor's cache.
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 256 << 10;
+/// More than one record.
+const MIN_READ_BYTES: usize = 17 << 10;
+/// Room for the headers and tags of a batch's records. Those of very many small parts take a slower way.
+const SEALS_BYTES: usize = 4 << 10;
+
+thread_local! {
+    /// Records on their way to or from a socket. An idle stream has no thread, and so no such buffer.
+    static BATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 /// A stream's TLS session.
 pub(super) struct Sealed {
     tls: Box<Tls>,
-    /// Opened bytes, of which the reader has `taken` some.
+    /// Opened bytes that did not fit the reader's buffer, of which it has since `taken` some.
     clear: Vec<u8>,
     taken: usize,
-    batch: Vec<u8>,
 }
 
 impl Sealed {
     pub(super) fn new(tls: Box<Tls>) -> Self {
-        Self { tls, clear: Vec::new(), taken: 0, batch: Vec::new() }
+        Self { tls, clear: Vec::new(), taken: 0 }
     }
 
     pub(super) fn covers_payloads(&self) -> bool {
@@ -59,46 +65,45 @@ impl Sealed {
 
     /// As [`Read::read`].
     pub(super) fn read(&mut self, mut socket: &TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.taken == self.clear.len() {
-            self.batch.resize(BATCH_BYTES, 0);
-            let count = socket.read(&mut self.batch)?;
-            if count == 0 {
-                return Ok(0);
-            }
+        let mut count = (&self.clear[self.taken..]).read(buffer)?;
+        self.taken += count;
+        while count == 0 && !buffer.is_empty() {
             self.clear.clear();
             self.taken = 0;
-            self.tls.open(&mut self.batch[..count], &mut self.clear)?;
+            let len = buffer.len().clamp(MIN_READ_BYTES, BATCH_BYTES);
+            let mut deliver = |mut bytes: &[u8]| {
+                count += bytes.read(&mut buffer[count..]).expect("a slice can be read");
+                self.clear.extend_from_slice(bytes);
+            };
+            let read = |batch: &mut Vec<u8>| {
+                self.tls.read_and_open((batch, len), |gap| socket.read(gap), &mut deliver)
+            };
+            if BATCH.with_borrow_mut(read)? == 0 {
+                break;
+            }
         }
-        (&self.clear[self.taken..]).read(buffer).inspect(|count| self.taken += count)
+        Ok(count)
     }
 
     /// As [`Write::write_vectored`].
     pub(super) fn write(&mut self, mut socket: &TcpStream, parts: &[IoSlice]) -> io::Result<usize> {
-        let mut count = 0;
-        for part in parts {
-            let part = &part[..part.len().min(BATCH_BYTES - count)];
-            self.tls.seal(part)?;
-            count += part.len();
-            if count == BATCH_BYTES {
-                break;
+        let count = parts.iter().map(|part| part.len()).sum::<usize>().min(BATCH_BYTES);
+        BATCH.with_borrow_mut(|batch| {
+            let len = batch.len().max(count + SEALS_BYTES);
+            batch.resize(len, 0);
+            let (mut room, mut left) = (&mut batch[..], count);
+            for part in parts {
+                let part = &part[..part.len().min(left)];
+                self.tls.seal_into(part, &mut room)?;
+                left -= part.len();
+                if left == 0 {
+                    break;
+                }
             }
-        }
-        socket.write_all(&self.tls.take_unsent()).map(|()| count)
-    }
-
-    /// As `sendfile`.
-    pub(super) fn write_file(
-        &mut self,
-        mut socket: &TcpStream,
-        file: BorrowedFd,
-        offset: &mut u64,
-        len: usize,
-    ) -> io::Result<usize> {
-        self.batch.resize(BATCH_BYTES, 0);
-        let count = pread(file, &mut self.batch[..len.min(BATCH_BYTES)], *offset)?;
-        self.tls.seal(&self.batch[..count])?;
-        *offset += count as u64;
-        socket.write_all(&self.tls.take_unsent()).map(|()| count)
+            let used = len - room.len();
+            socket.write_all(&batch[..used])?;
+            socket.write_all(&self.tls.take_unsent()).map(|()| count)
+        })
     }
 
     fn read_within_record(&mut self, mut socket: &TcpStream) -> io::Result<()> {

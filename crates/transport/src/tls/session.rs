@@ -16,6 +16,9 @@ use crate::handshake::invalid_data;
 /// Room for the headers and tags of 64 KiB of records. Where that is not enough, rustls says how much is.
 const SEALING_OVERHEAD_BYTES: usize = 128;
 
+/// Takes opened bytes.
+type Sink<'a> = dyn FnMut(&[u8]) + 'a;
+
 /// A TLS session. After an error it is of no further use, but what is unsent then tells the peer why.
 pub(crate) struct Tls {
     side: Side,
@@ -68,15 +71,33 @@ impl Tls {
             gathered.extend_from_slice(arrived);
             &mut gathered
         };
+        self.open_records(records, &mut |bytes| clear.extend_from_slice(bytes))
+    }
+
+    /// The same for up to `len` bytes that `read` puts into `scratch`, where they are opened. Returns how many came.
+    pub(crate) fn read_and_open(
+        &mut self,
+        (scratch, len): (&mut Vec<u8>, usize),
+        read: impl FnOnce(&mut [u8]) -> io::Result<usize>,
+        clear: &mut Sink,
+    ) -> io::Result<usize> {
+        let kept = self.incoming.len();
+        scratch.resize(scratch.len().max(kept + len), 0);
+        let count = read(&mut scratch[kept..kept + len])?;
+        scratch[..kept].copy_from_slice(&take(&mut self.incoming));
+        self.open_records(&mut scratch[..kept + count], clear).map(|()| count)
+    }
+
+    fn open_records(&mut self, records: &mut [u8], clear: &mut Sink) -> io::Result<()> {
         let mut used = 0;
         loop {
-            match self.step(&mut records[used..], clear, &[]) {
+            match self.step(&mut records[used..], clear, &[], &mut Default::default()) {
                 Ok((count, Progress::More)) => used += count,
                 Ok((count, _)) => break self.incoming = records[used + count..].to_vec(),
                 Err(error) => {
                     if self.state().wants_write() {
                         // That is its alert, which it hands over without looking at any record.
-                        let _ = self.step(&mut [], clear, &[]);
+                        let _ = self.step(&mut [], clear, &[], &mut Default::default());
                     }
                     return Err(error);
                 }
@@ -107,10 +128,15 @@ impl Tls {
 
     /// Encrypts `clear`, and adds it to what is unsent. The handshake must be over.
     pub(crate) fn seal(&mut self, clear: &[u8]) -> io::Result<()> {
+        self.seal_into(clear, &mut Default::default())
+    }
+
+    /// The same, but if nothing is unsent and the records fit, they go to the front of `room`, which is cut off.
+    pub(crate) fn seal_into(&mut self, clear: &[u8], room: &mut &mut [u8]) -> io::Result<()> {
         // Whole records were opened as they arrived, so rustls gets nothing out of this but the right state.
         let mut incoming = take(&mut self.incoming);
         loop {
-            let (count, progress) = self.step(&mut incoming, &mut Vec::new(), clear)?;
+            let (count, progress) = self.step(&mut incoming, &mut |_| (), clear, room)?;
             incoming.drain(..count);
             match progress {
                 Progress::More => {}
@@ -169,15 +195,16 @@ impl Tls {
     fn step(
         &mut self,
         records: &mut [u8],
-        opened: &mut Vec<u8>,
+        opened: &mut Sink,
         to_seal: &[u8],
+        room: &mut &mut [u8],
     ) -> io::Result<(usize, Progress)> {
         match &mut self.side {
             Side::Caller(side) => {
-                follow(side.process_tls_records(records), opened, to_seal, &mut self.outgoing)
+                follow(side.process_tls_records(records), opened, to_seal, room, &mut self.outgoing)
             }
             Side::Callee(side) => {
-                follow(side.process_tls_records(records), opened, to_seal, &mut self.outgoing)
+                follow(side.process_tls_records(records), opened, to_seal, room, &mut self.outgoing)
             }
         }
     }
@@ -190,15 +217,16 @@ pub(crate) fn withdrawn() -> io::Error {
 
 fn follow<Data>(
     UnbufferedStatus { mut discard, state }: UnbufferedStatus<Data>,
-    opened: &mut Vec<u8>,
+    opened: &mut Sink,
     to_seal: &[u8],
+    room: &mut &mut [u8],
     outgoing: &mut Vec<u8>,
 ) -> io::Result<(usize, Progress)> {
     match state.map_err(invalid_data)? {
         ConnectionState::ReadTraffic(mut traffic) => {
             while let Some(record) = traffic.next_record().transpose().map_err(invalid_data)? {
                 discard += record.discard;
-                opened.extend_from_slice(record.payload);
+                opened(record.payload);
             }
         }
         ConnectionState::EncodeTlsData(mut record) => {
@@ -210,9 +238,12 @@ fn follow<Data>(
         ConnectionState::TransmitTlsData(records) => records.done(),
         ConnectionState::BlockedHandshake => return Ok((discard, Progress::NeedsBytes)),
         ConnectionState::WriteTraffic(mut traffic) => {
-            if !to_seal.is_empty() {
-                let guess = to_seal.len() + SEALING_OVERHEAD_BYTES;
-                append(outgoing, guess, |room| match traffic.encrypt(to_seal, room) {
+            let needed = to_seal.len() + to_seal.len().div_ceil(64 << 10) * SEALING_OVERHEAD_BYTES;
+            if outgoing.is_empty() && room.len() >= needed + SEALING_OVERHEAD_BYTES {
+                let used = traffic.encrypt(to_seal, room).map_err(invalid_data)?;
+                *room = &mut take(room)[used..];
+            } else if !to_seal.is_empty() {
+                append(outgoing, needed, |room| match traffic.encrypt(to_seal, room) {
                     Err(EncryptError::InsufficientSize(error)) => Ok(Err(error.required_size)),
                     outcome => outcome.map(Ok).map_err(invalid_data),
                 })?;
