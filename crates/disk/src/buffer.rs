@@ -34,7 +34,7 @@ impl AsRef<[u8]> for Contents {
 
 /// Idle buffers, oldest first.
 #[derive(Clone, Default)]
-pub(crate) struct Pool(Arc<Mutex<Vec<Idle>>>);
+pub struct Pool(Arc<Mutex<Vec<Idle>>>);
 
 struct Idle {
     bytes: Vec<u8>,
@@ -44,7 +44,7 @@ struct Idle {
 
 impl Pool {
     /// A buffer of `len` bytes, which may hold anything.
-    pub(crate) fn take(&self, len: u64) -> Buffer {
+    pub fn take(&self, len: u64) -> Buffer {
         let (len, page) = (len as usize, PAGE as usize);
         let needed = len + page;
         let kept = {
@@ -57,14 +57,19 @@ impl Pool {
         Buffer { bytes, range: start..start + len, pool: self.clone() }
     }
 
+    /// Frees all that are idle.
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     /// Frees the buffers that nobody has used since the last call.
-    pub(crate) fn trim(&self) {
+    pub fn trim(&self) {
         self.0.lock().retain_mut(|it| std::mem::take(&mut it.is_recent));
     }
 }
 
 /// Starts at a page boundary, and returns to its pool when it is dropped.
-pub(crate) struct Buffer {
+pub struct Buffer {
     bytes: Vec<u8>,
     range: Range<usize>,
     pool: Pool,
@@ -75,6 +80,12 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         &self.bytes[self.range.clone()]
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
     }
 }
 

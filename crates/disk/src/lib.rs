@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use tensorkeel_core::ChunkId;
 
-pub use buffer::Contents;
+pub use buffer::{Buffer, Contents, Pool};
 pub use drives::Drives;
 pub use folder::check_formats;
 pub use tensorkeel_shaper::Urgency;

@@ -1,6 +1,6 @@
 //! Unpacking from a reader, a frame at a time.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 
 use crate::frame::{self, HEADER_BYTES};
 use crate::{Malformed, unpack};
@@ -14,21 +14,33 @@ pub struct Unpacker<R> {
     unread: io::Cursor<Vec<u8>>,
 }
 
-impl<R: Read> Unpacker<R> {
-    /// `packed` must be at the start of a frame. It gets many small reads.
+impl<R: BufRead> Unpacker<R> {
+    /// `packed` must be at the start of a frame. A frame that it shows whole is unpacked where it lies.
     pub fn new(packed: R) -> Self {
         Self { packed, frame: Vec::new(), unread: io::Cursor::default() }
     }
 }
 
-impl<R: Read> Read for Unpacker<R> {
+impl<R: BufRead> Read for Unpacker<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut header = [0; HEADER_BYTES];
         let count = self.unread.read(buffer)?;
-        if count > 0 || buffer.is_empty() || self.packed.read(&mut header[..1])? == 0 {
+        if count > 0 || buffer.is_empty() {
             return Ok(count);
         }
-        self.packed.read_exact(&mut header[1..])?;
+        let shown = self.packed.fill_buf()?;
+        if shown.is_empty() {
+            return Ok(0);
+        }
+        if let Some((raw_bytes, packed_bytes)) =
+            shown.first_chunk().copied().map(frame::lengths).transpose()?
+            && let Some((frame, raw)) = shown.get(..packed_bytes).zip(buffer.get_mut(..raw_bytes))
+        {
+            unpack(frame, raw)?;
+            self.packed.consume(packed_bytes);
+            return Ok(raw_bytes);
+        }
+        self.packed.read_exact(&mut header)?;
         let (raw_bytes, packed_bytes) = frame::lengths(header)?;
         self.frame.resize(packed_bytes, 0);
         self.frame[..HEADER_BYTES].copy_from_slice(&header);

@@ -135,10 +135,11 @@ impl ReadLimits {
     /// For a link with this cap.
     pub fn new(link_bytes_per_s: Option<u64>) -> Self {
         let bytes_per_tick = link_bytes_per_s.map_or(u64::MAX, |rate| rate * TICK.as_millis() as u64 / 1000);
-        let window_bytes = bytes_per_tick.saturating_mul(3).clamp(2 << 20, 64 << 20);
+        let window_bytes = bytes_per_tick.saturating_mul(3).clamp(2 << 20, 128 << 20);
         Self {
             window_bytes,
-            batch_bytes: (window_bytes / 16).max(1 << 20),
+            // Each batch costs the control thread a pull for every holder.
+            batch_bytes: (window_bytes / 8).max(1 << 20),
             least_bytes_per_tick: (bytes_per_tick / 16).clamp(1, 100_000),
         }
     }

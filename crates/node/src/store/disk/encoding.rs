@@ -4,7 +4,7 @@
 //! to which [`parity`] adds more. Two writers of one chunk must arrive at the same string, since a reader may mix their
 //! fragments. So whether it is packed depends on its bytes and on how the cluster was founded, and on no setting.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ use super::parity::{self, Recovery};
 pub(super) const MAX_HEADER_BYTES: u32 = 20 << 10;
 /// A layout has fewer data fragments than this, and so needs less padding.
 const PADDING: [u8; 16] = [0; _];
+/// So much of an absent fragment is computed at a time, which stays in a core's cache.
+const RECOVERY_STEP_BYTES: usize = 64 << 10;
 
 /// The bytes of one fragment.
 pub(super) type Bytes = Box<dyn AsRef<[u8]> + Send>;
@@ -64,6 +66,9 @@ pub(super) struct Joined {
     position: usize,
     /// For the absent data fragment at this index.
     recovery: Option<(usize, Recovery)>,
+    /// A part of that fragment, and its position in the string.
+    recovered: Vec<u8>,
+    recovered_from: usize,
 }
 
 impl Encoded {
@@ -145,7 +150,14 @@ impl Joined {
         let fits =
             |(it, bytes): &(Fragment, Bytes)| (it.needed(), slice(bytes).len()) == (needed, fragment_bytes);
         let is_enough = fragments.len() == needed && fragment_bytes > 0 && fragments.iter().all(fits);
-        is_enough.then_some(Self { fragments, fragment_bytes, position: 0, recovery: None })
+        is_enough.then_some(Self {
+            fragments,
+            fragment_bytes,
+            position: 0,
+            recovery: None,
+            recovered: Vec::new(),
+            recovered_from: 0,
+        })
     }
 
     /// Fills `buffer` with the fragment at `index` from `start` on, whether or not that is among those that were read.
@@ -164,16 +176,32 @@ impl Joined {
     }
 }
 
-impl Read for Joined {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+impl BufRead for Joined {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
         let (index, start) = (self.position / self.fragment_bytes, self.position % self.fragment_bytes);
         if index == self.fragments.len() {
-            return Ok(0);
+            return Ok(&[]);
         }
-        let len = buffer.len().min(self.fragment_bytes - start);
-        self.copy(index, start, &mut buffer[..len]).ok_or(io::ErrorKind::InvalidData)?;
-        self.position += len;
-        Ok(len)
+        if let Some(at) = self.fragments.iter().position(|(fragment, _)| fragment.index() == index) {
+            return Ok(&slice(&self.fragments[at].1)[start..]);
+        }
+        if self.position >= self.recovered_from + self.recovered.len() {
+            let mut recovered = std::mem::take(&mut self.recovered);
+            recovered.resize(RECOVERY_STEP_BYTES.min(self.fragment_bytes - start), 0);
+            self.copy(index, start, &mut recovered).ok_or(io::ErrorKind::InvalidData)?;
+            (self.recovered, self.recovered_from) = (recovered, self.position);
+        }
+        Ok(&self.recovered[self.position - self.recovered_from..])
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.position += count;
+    }
+}
+
+impl Read for Joined {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?.read(buffer).inspect(|&count| self.consume(count))
     }
 }
 

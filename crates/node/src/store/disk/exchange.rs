@@ -6,15 +6,18 @@ use std::io;
 use std::sync::Arc;
 
 use tensorkeel_core::{NodeId, frame};
-use tensorkeel_disk::Contents;
+use tensorkeel_disk::{Contents, Pool};
 use tensorkeel_protocol::disk::FragmentId;
 use tensorkeel_transport::{Began, Service, Stream, Streams, Urgency};
 
-use super::encoding::Bytes;
+use super::encoding::{Bytes, slice};
 use super::holder::Holder;
 use super::wire::{MAX_EXCHANGE_BYTES, MAX_ITEMS, Put, Reason, Receipt, Request};
 use crate::store::blocking::spawn_blocking;
 use crate::store::transfer_handle::TransferHandle;
+
+/// Clearing a smaller buffer takes less time than finding one.
+const MIN_POOLED_BYTES: u64 = 64 << 10;
 
 /// The way to every holder.
 #[derive(Clone)]
@@ -22,6 +25,8 @@ pub(super) struct Exchange {
     me: NodeId,
     holder: Arc<Holder>,
     streams: Streams,
+    /// Those into which fragments are received.
+    pub(super) buffers: Pool,
 }
 
 /// Fragments to write to one holder.
@@ -38,9 +43,10 @@ type Fragments = Vec<Option<Bytes>>;
 impl Exchange {
     /// Starts to serve `holder` to peers.
     pub(super) fn start(me: NodeId, holder: Arc<Holder>, streams: Streams) -> Self {
-        let served = holder.clone();
-        streams.serve(Service::Fragments, move |_, stream| serve(&served, stream));
-        Self { me, holder, streams }
+        let buffers = Pool::default();
+        let served = (holder.clone(), buffers.clone());
+        streams.serve(Service::Fragments, move |_, stream| serve(&served.0, &served.1, stream));
+        Self { me, holder, streams, buffers }
     }
 
     /// Whole fragments, which the holder has checked.
@@ -158,8 +164,8 @@ impl Exchange {
         }
         let receive = |_| {
             let len = stream.receive::<u32>(urgency)?;
-            let bytes = receive_bytes(&mut stream, len.into(), urgency)?;
-            Ok((len > 0).then(|| boxed(bytes)))
+            let bytes = receive_bytes(&mut stream, &self.buffers, len.into(), urgency)?;
+            Ok((len > 0).then_some(bytes))
         };
         let all = (0..count).map(receive).collect::<io::Result<_>>()?;
         self.streams.release(stream);
@@ -168,7 +174,7 @@ impl Exchange {
 }
 
 /// Answers one request.
-fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
+fn serve(holder: &Holder, buffers: &Pool, stream: &mut Stream) -> io::Result<()> {
     match stream.receive(Urgency::Turn)? {
         Request::Read(fragments, urgency, began) if fragments.len() <= MAX_ITEMS => {
             stream.set_began(began);
@@ -178,9 +184,13 @@ fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
             .into_iter()
             .try_for_each(|id| send_fragment(stream, holder.read_start(id, len), Urgency::Turn)),
         Request::Write(puts, urgency, reason) if puts.len() <= MAX_ITEMS => {
-            let bytes =
-                receive_bytes(stream, puts.iter().map(|it| u64::from(it.stored.bytes)).sum(), urgency)?;
-            let mut rest = &bytes[..];
+            let bytes = receive_bytes(
+                stream,
+                buffers,
+                puts.iter().map(|it| u64::from(it.stored.bytes)).sum(),
+                urgency,
+            )?;
+            let mut rest = slice(&bytes);
             let part = |put: &Put| Vec::from_iter(rest.split_off(..put.stored.bytes as usize));
             let parts: Vec<_> = puts.iter().map(part).collect();
             stream.send(&holder.write(&puts, &parts, urgency, reason), urgency)
@@ -200,10 +210,16 @@ fn boxed(bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {
     Box::new(bytes)
 }
 
-fn receive_bytes(stream: &mut Stream, len: u64, urgency: Urgency) -> io::Result<Vec<u8>> {
-    if len > MAX_EXCHANGE_BYTES {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many bytes of fragments were announced"));
+fn receive_bytes(stream: &mut Stream, buffers: &Pool, len: u64, urgency: Urgency) -> io::Result<Bytes> {
+    match len {
+        ..MIN_POOLED_BYTES => {
+            let mut bytes = vec![0; len as usize];
+            stream.read_exact(&mut bytes, urgency).map(|()| boxed(bytes))
+        }
+        MIN_POOLED_BYTES..=MAX_EXCHANGE_BYTES => {
+            let mut bytes = buffers.take(len);
+            stream.read_exact(&mut bytes, urgency).map(|()| boxed(bytes))
+        }
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "too many bytes of fragments were announced")),
     }
-    let mut bytes = vec![0; len as usize];
-    stream.read_exact(&mut bytes, urgency).map(|()| bytes)
 }

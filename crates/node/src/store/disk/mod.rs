@@ -475,6 +475,7 @@ impl Disks {
         loop {
             sleep(UPKEEP_INTERVAL).await;
             self.holder.drives().inspect(|drives| drives.trim());
+            self.exchange.buffers.trim();
             // That shows whether a drive that has had an error gives nothing else, and when it works again.
             if self.holder.drives().is_some_and(Drives::needs_probe) {
                 let holder = self.holder.clone();

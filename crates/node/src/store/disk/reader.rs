@@ -188,6 +188,7 @@ impl Reader {
             self.plan.borrow_mut().tick();
             self.act();
         }
+        self.exchange.buffers.clear();
         self.ticking.set(false);
     }
 }
