@@ -122,6 +122,7 @@ pub(crate) fn unpack(
     frame: &mut [u8],
 ) -> Option<()> {
     let ((units, rest), mut ranks, mut deeper) = (frame.as_chunks_mut::<UNIT_BYTES>(), one, other);
+    let mut parts = body.chunks(UNIT_BYTES);
     let order = u64::from_le_bytes(body.split_off(..8)?.try_into().ok()?);
     rest.copy_from_slice(body.split_off(..rest.len())?);
     let mut count = units.len() * UNIT_BYTES;
@@ -154,6 +155,7 @@ pub(crate) fn unpack(
     }
     for (unit, (kept, exponents)) in units.iter_mut().zip(kept.iter().zip(ranks.as_chunks::<UNIT_BYTES>().0))
     {
+        prefetch(parts.next().unwrap_or_default());
         for at in 0..ROW_BYTES {
             unit[at] = kept[at] & 0x87 | exponents[at];
             unit[ROW_BYTES + at] = kept[at] >> 3 & 7 | kept[at] << 1 & 0x80 | exponents[ROW_BYTES + at];

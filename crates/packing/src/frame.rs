@@ -17,6 +17,8 @@ use crate::{Codes, FRAME_BYTES, Malformed};
 
 pub(crate) const HEADER_BYTES: usize = 6;
 const GROUPS: usize = FRAME_BYTES / RAW_BYTES;
+/// A little more than a group usually takes, with its codes.
+const GROUP_PACKED_BYTES: usize = 384;
 /// In place of the number of exceptions.
 const STORED: u8 = u8::MAX;
 /// In place of the window of a frame that would otherwise count as stored.
@@ -184,11 +186,13 @@ fn unpack(
         return (body.len() == frame.len()).then(|| frame.copy_from_slice(body));
     }
     let (groups, rest) = frame.as_chunks_mut();
+    let mut parts = body.chunks(GROUP_PACKED_BYTES);
     let kept = body.split_off(..groups.len() * KEPT_BYTES)?.as_chunks().0;
     rest.copy_from_slice(body.split_off(..rest.len())?);
     let exceptions = body.split_off(..2 * usize::from(exceptions))?.as_chunks().0;
     levels.decode(groups.len(), body, deposit)?;
     for (at, (kept, group)) in kept.iter().zip(&mut *groups).enumerate() {
+        prefetch(parts.next().unwrap_or_default());
         group::join(kept, &levels.get(at), base(lowest), group);
     }
     for exception in exceptions {
@@ -230,7 +234,7 @@ fn those(count: usize, passes: impl Fn(usize) -> bool) -> impl Iterator<Item = u
     ones((0..count).fold(0, |bits, index| bits | u32::from(passes(index)) << index).into())
 }
 
-/// Fetches the same part of the next frame, whose sampling would defeat the processor's own prefetcher.
+/// Fetches the same part of the next frame. A frame is not read in order, which defeats the processor's own prefetcher.
 #[inline(always)]
 pub(crate) fn prefetch(part: &[u8]) {
     for _line in (0..part.len() / 64).map(|line| part.as_ptr().wrapping_add(FRAME_BYTES + 64 * line)) {
