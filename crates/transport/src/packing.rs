@@ -7,7 +7,7 @@ use std::net::{IpAddr, TcpStream};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-/// The raw bytes that one processor packs and sends in a second, or receives and unpacks: journal/packing.md.
+/// The raw bytes that one processor packs and sends in a second, or receives and unpacks: journal/packing-fp8.md.
 /// With too few of them to match the link's rate, packing would make a transfer longer.
 const PROCESSOR_BYTES_PER_S: u64 = 3_125_000_000;
 /// So many are worth taking even from a busy machine.

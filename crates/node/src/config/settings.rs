@@ -113,9 +113,9 @@ pub struct Settings {
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_RAILS", value_name = "IP:PORT", value_delimiter = ',')]
     pub rails: Option<Vec<String>>,
-    // With a rate, background traffic yields to turns, and packing and relays go by it. Off because it is
-    // also a cap. Set it to the link's rate if rollouts share that with turns, or to imitate a slower link.
-    // The gain was not measured, only that the cap holds: journal/links-and-rates.md.
+    // With a rate, background traffic yields to turns, the oldest long fetch goes first, and fetches use the
+    // host's own drives. That takes an eighth off `workday`'s tail: journal/oldest-fetch-first.md. Off because it
+    // is also a cap. Set it to a little under a card's rate, or to imitate a slower link.
     /// Limits each card's traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]

@@ -74,6 +74,22 @@ async fn an_etcd_member_rejoins_and_a_node_is_forgotten_only_with_a_certificate(
 }
 
 #[tokio::test]
+async fn a_rail_needs_an_address_of_its_own_and_beyond_loopback_certificates() -> Result<()> {
+    let (dir, too_many) = (tempfile::tempdir()?, ["127.0.0.2:0"; 16].join(","));
+    for (rails, complaint) in [
+        ("127.0.0.2:0,192.0.2.1:7420", "refusing to listen"),
+        ("0.0.0.0:7422", "rails cannot be"),
+        ("127.0.0.2", "rails cannot be"),
+        (&too_many, "rails cannot be"),
+    ] {
+        let mut node = tensorkeel(&["node", "--listen=127.0.0.1:0", "--data-dir", text(dir.path())]);
+        let error = report(node.args(["--rails", rails]).output().await?)?["error"].to_string();
+        assert!(error.contains(complaint), "{error}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_node_without_certificates_stays_off_the_network_unless_told_otherwise() -> Result<()> {
     let dir = tempfile::tempdir()?;
     // With an address that no machine has, one that gets as far as listening fails there.

@@ -95,7 +95,7 @@ async fn on_a_stream(
 }
 
 fn pull(stream: &mut Stream, chunk: ChunkId) -> io::Result<Vec<u8>> {
-    stream.send(&(vec![chunk], Turn), Turn)?;
+    stream.send(&(vec![chunk], Turn, None::<u64>, Vec::<()>::new()), Turn)?;
     let mut bytes = vec![0; stream.receive::<Vec<(u32, bool)>>(Turn)?[0].0 as usize];
     stream.read_exact(&mut bytes, Turn).map(|()| bytes)
 }
