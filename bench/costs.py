@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write a trace that moves 4 GiB of full-size blocks along one path. Its nodes' CPU time is that path's cost."""
+"""Write a trace that moves 4 GiB of full-size blocks along one path, to show that path's CPU time."""
 
 from random import Random
 
