@@ -22,7 +22,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// An engine with fewer calls under way is not watched at all.
 const WATCHED: usize = 16;
 /// The window gets no narrower. With fewer calls under way, too few messages share a wake-up.
-const NARROWEST: usize = 6;
+const NARROWEST: usize = 12;
 /// About so many calls count towards the mean of the ranks that are served.
 const MEAN_OF: f64 = 64.0;
 /// Shedding begins only once a call has waited half this long, and no call waits longer while it lasts.
