@@ -190,7 +190,7 @@ impl KeyIndex {
     }
 
     pub(super) async fn take_copied(&self, updates: Vec<Update>) {
-        self.apply(&mut *self.lock().await, updates).await;
+        self.apply(&mut *self.lock().await, self.peers.me(), updates).await;
     }
 
     async fn unpack(self: Rc<Self>, mut inbox: mpsc::Receiver<Vec<Parcel>>) {
@@ -204,7 +204,7 @@ impl KeyIndex {
                     Order::AfterGap => self.peers.tell(parcel.from, Question::Missed(self.peers.me())),
                     Order::Outdated => continue,
                 }
-                let differing = self.apply(&mut ledger, updates).await;
+                let differing = self.apply(&mut ledger, parcel.from, updates).await;
                 if !differing.is_empty() {
                     self.peers.tell(parcel.from, Question::Restate(parcel.number, differing));
                 }
@@ -217,18 +217,21 @@ impl KeyIndex {
     }
 
     /// Returns the pairs whose checksums differ.
-    async fn apply(&self, ledger: &mut Ledger, updates: Vec<Update>) -> Vec<Pair> {
+    async fn apply(&self, ledger: &mut Ledger, from: NodeId, updates: Vec<Update>) -> Vec<Pair> {
         let key = |update: &Update| match update {
             Update::Add(hint) | Update::Remove(hint) | Update::Restate(hint) => Some(hint.key),
-            Update::Check(_) => None,
+            Update::Check(_) | Update::Total(_) => None,
         };
-        let mut differing = Vec::new();
+        let (me, mut differing) = (self.peers.me(), Vec::new());
         for (count, batch) in updates.chunks(MAX_BATCH).enumerate() {
             if count > 0 {
                 yield_now().await;
             }
             for update in batch {
-                differing.extend(ledger.apply(&self.table, self.peers.me(), update).await);
+                differing.extend(ledger.apply(&self.table, me, update).await);
+                if matches!(update, Update::Total(total) if !ledger.agrees_with(me, total)) {
+                    self.peers.tell(from, Question::Missed(me));
+                }
             }
         }
         // Last, so that a successor which has begun to copy meanwhile misses none.

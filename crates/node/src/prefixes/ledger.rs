@@ -5,7 +5,7 @@ use tensorkeel_core::{NodeId, Slot};
 use tensorkeel_protocol::state::Hint;
 
 use super::hint_table::HintTable;
-use super::message::{Checksum, Pair, Parcel, Update};
+use super::message::{Checksum, Pair, Parcel, Total, Update};
 use super::shard_map::ShardMap;
 
 /// The numbers of a shard of chains and a shard of keys.
@@ -62,6 +62,9 @@ impl Ledger {
             Update::Add(hint) => self.insert(table, hint),
             Update::Remove(hint) if table.remove(hint) => self.add_to_sum(hint, hint.digest().wrapping_neg()),
             Update::Remove(_) => {}
+            Update::Total(ref total) => {
+                total.chains.iter().for_each(|&(first, epoch)| _ = self.note_epoch(first, epoch))
+            }
             Update::Restate(hint) => {
                 self.insert(table, hint);
                 self.restated.entry(self.numbers(hint)).or_default().push(hint.digest());
@@ -69,6 +72,12 @@ impl Ledger {
             Update::Check(ref checksum) => return self.check(table, me, checksum).await,
         }
         None
+    }
+
+    pub(super) fn agrees_with(&self, me: NodeId, total: &Total) -> bool {
+        let chains = || total.chains.iter().map(|(first, _)| self.shards.number_at(*first));
+        let pairs = self.shards.owned_by(me).flat_map(|keys| chains().map(move |chains| (chains, keys)));
+        pairs.filter_map(|pair| self.sums.get(&pair).copied()).fold(0, u64::wrapping_add) == total.sum
     }
 
     /// Drops the hints of the shards that others own, except those that are `wanted`. Returns whether there are such.
@@ -95,10 +104,9 @@ impl Ledger {
         // Whichever of the two has missed a split or a takeover will hear of it, and the checks go on.
         let numbers = (self.shards.number_of(pair.chains)?, self.shards.number_of(pair.keys)?);
         let restated = self.restated.remove(&numbers).unwrap_or_default();
-        let latest = self.epochs.entry(pair.chains.0).or_default();
-        *latest = epoch.max(*latest);
+        let is_latest = self.note_epoch(pair.chains.0, epoch);
         let agrees = self.sums.get(&numbers).copied().unwrap_or(0) == sum;
-        if agrees || epoch < *latest || self.shards.owner(numbers.1) != Some(me) {
+        if agrees || !is_latest || self.shards.owner(numbers.1) != Some(me) {
             return None;
         }
         if !ends_restatement {
@@ -114,6 +122,13 @@ impl Ledger {
             self.sums.extend((sum != 0).then_some((numbers, sum)));
         }
         None
+    }
+
+    /// Returns whether no later one has published that shard's chains.
+    fn note_epoch(&mut self, first: Slot, epoch: u64) -> bool {
+        let latest = self.epochs.entry(first).or_default();
+        *latest = epoch.max(*latest);
+        *latest == epoch
     }
 
     fn insert(&mut self, table: &HintTable, hint: Hint) {

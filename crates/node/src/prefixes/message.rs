@@ -20,7 +20,7 @@ pub(super) enum Question {
     Forward(Vec<(NodeId, Parcel)>),
     /// To the owner of their keys.
     Deliver(Vec<Parcel>),
-    /// To a publisher: this node may have missed a parcel.
+    /// To a publisher: this node may have missed a parcel, or its total differs.
     Missed(NodeId),
     /// To a publisher: in the parcel with this number, the checksums of these pairs differed. State all of their hints again.
     Restate(u64, Vec<Pair>),
@@ -93,6 +93,15 @@ pub(super) enum Update {
     /// One of all the hints of a pair. Their checksum follows.
     Restate(Hint),
     Check(Box<Checksum>),
+    Total(Box<Total>),
+}
+
+/// The sum of the checksums of all pairs that a publisher and an owner of keys have.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Total {
+    /// The first slot and the epoch of each of the publisher's shards.
+    pub(super) chains: Vec<(Slot, u64)>,
+    pub(super) sum: u64,
 }
 
 /// The hints that lead from the keys of one shard to the chains of another. Each is given by its first and last slot.

@@ -1,7 +1,8 @@
 //! Derives the index of keys from the committed state of the shards that this node owns.
 //!
 //! Each round compares a shard's keys with those of the last round, and sends the difference to the keys' owners. From
-//! time to time it also sends a checksum for each pair of shards. An owner whose own differs has that pair stated again.
+//! time to time it also sends each owner one checksum of all that it should have from here. An owner whose own differs
+//! gets a checksum for each pair of their shards, and has those pairs stated again that differ.
 //! That one rule makes up for deaths, takeovers, splits and lost messages. News of those only brings a check forward.
 
 use std::cell::RefCell;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::forwarding::{Outbox, forwards};
 use super::key_index::MAX_BATCH;
-use super::message::{Checksum, Pair, Update};
+use super::message::{Checksum, Pair, Total, Update};
 use super::peers::Peers;
 use super::shard_map::ShardMap;
 use crate::directory::{Directory, walk};
@@ -34,18 +35,14 @@ const LAST_CHECK_PAUSE: Duration = FIRST_CHECK_PAUSE.saturating_mul(32);
 pub(super) struct Publisher {
     directory: Rc<Directory>,
     me: NodeId,
-    /// When the hints are checked that lead to the chains of a shard here, by its first slot,
-    of_chains: Checks,
-    /// and those that the owner of a shard keeps.
-    of_keys: Checks,
+    /// The time of the next check of one owner, or of all, and the pause after that.
+    checks: RefCell<BTreeMap<Option<NodeId>, (Instant, Duration)>>,
+    /// The owners that get a checksum for each pair of shards.
+    doubted: RefCell<BTreeSet<NodeId>>,
     /// Each with the number of the parcel whose checksum differed.
     restatements: RefCell<Vec<(Pair, u64)>>,
     has_work: Notify,
 }
-
-/// The time of each shard's next check, and the pause after that.
-#[derive(Default)]
-struct Checks(RefCell<BTreeMap<Slot, (Instant, Duration)>>);
 
 /// What has been sent of one shard's chains.
 struct Published {
@@ -63,8 +60,8 @@ impl Publisher {
         let this = Rc::new(Self {
             directory,
             me: peers.me(),
-            of_chains: Checks::default(),
-            of_keys: Checks::default(),
+            checks: RefCell::default(),
+            doubted: RefCell::default(),
             restatements: RefCell::default(),
             has_work: Notify::new(),
         });
@@ -74,23 +71,34 @@ impl Publisher {
 
     /// `shard` has a new configuration, or the link to its owner has lost messages.
     pub(super) fn recheck(&self, shard: &ShardConfig) {
-        if shard.owner == self.me {
-            self.of_chains.begin(shard.shard.0);
-        } else if self.of_chains.0.borrow().is_empty() {
-            return;
+        if self.directory.machine().topology().is_owner(self.me) {
+            let concerns_all = shard.owner == self.me || forwards(shard);
+            self.begin_checks(Some(shard.owner).filter(|_| !concerns_all), Duration::ZERO);
         }
-        if forwards(shard) {
-            self.of_chains.0.take().into_keys().for_each(|own| self.of_chains.begin(own));
-        }
-        self.of_keys.begin(shard.shard.0);
-        self.has_work.notify_one();
     }
 
     /// `node` may have missed a parcel.
     pub(super) fn check_soon(&self, node: NodeId) {
-        let machine = self.directory.machine();
-        let shards = machine.topology().shards().filter(|shard| shard.owner == node);
-        shards.for_each(|shard| self.of_keys.begin(shard.shard.0));
+        self.doubted.borrow_mut().insert(node);
+        self.begin_checks(Some(node), FIRST_CHECK_PAUSE);
+    }
+
+    fn begin_checks(&self, of: Option<NodeId>, after: Duration) {
+        self.checks.borrow_mut().insert(of, (Instant::now() + after, FIRST_CHECK_PAUSE));
+        self.has_work.notify_one();
+    }
+
+    /// The owners to check now.
+    fn take_due(&self, shards: &ShardMap) -> BTreeSet<NodeId> {
+        let (now, mut due) = (Instant::now(), BTreeSet::new());
+        self.checks.borrow_mut().retain(|of, (at, pause)| {
+            if *at <= now {
+                (*at, *pause) = (now + *pause, LAST_CHECK_PAUSE.min(2 * *pause));
+                due.extend(shards.owners().iter().filter(|owner| of.is_none_or(|it| it == **owner)));
+            }
+            of.is_none() || *pause < LAST_CHECK_PAUSE
+        });
+        due
     }
 
     pub(super) fn restate_soon(&self, parcel: u64, pairs: Vec<Pair>) {
@@ -104,11 +112,8 @@ impl Publisher {
             let before = std::mem::replace(&mut shards, ShardMap::of(&self.directory));
             let is_own = |number: &usize| shards.owner(*number) == Some(self.me);
             published.retain(|_, it| shards.number_of(it.span).is_some_and(|number| is_own(&number)));
-            self.of_chains.0.borrow_mut().retain(|first, _| is_own(&shards.number_at(*first)));
-            let (of_chains, of_keys) = (self.of_chains.take_due(&shards), self.of_keys.take_due(&shards));
-            // The checks of its chains go on for ever, and cover every shard of keys.
-            self.of_keys.0.borrow_mut().retain(|_, (_, pause)| *pause < LAST_CHECK_PAUSE);
-            let restatements = self.restatements.take();
+            let (due, doubted, restatements) =
+                (self.take_due(&shards), self.doubted.take(), self.restatements.take());
 
             for own in (0..shards.len()).filter(is_own) {
                 let span = shards.span(own);
@@ -126,16 +131,22 @@ impl Publisher {
                 if is_new || !shards.is_cut_like(&before) {
                     shard.add_up(&shards).await;
                 }
-                if is_new && !of_chains.contains(&own) {
-                    self.of_chains.begin(span.0);
-                    self.has_work.notify_one();
+                if is_new && !shards.owners().iter().all(|owner| due.contains(owner)) {
+                    self.begin_checks(None, Duration::ZERO);
                 }
                 shard.advance(keys, &shards, &mut outbox).await;
                 shard.restate(&restatements, &shards, &mut outbox).await;
-                for to in (0..shards.len()).filter(|to| of_chains.contains(&own) || of_keys.contains(to)) {
+                for to in doubted.iter().flat_map(|owner| shards.owned_by(*owner)) {
                     outbox.push(&shards, to, shard.checksum(&shards, to, false)).await;
                 }
                 published.insert(span.0, shard);
+            }
+            for owner in due {
+                let numbers = Vec::from_iter(shards.owned_by(owner));
+                let sums = published.values().flat_map(|shard| numbers.iter().map(|to| shard.sums[*to]));
+                let chains = published.iter().map(|(first, shard)| (*first, shard.epoch)).collect();
+                let total = Total { chains, sum: sums.fold(0, u64::wrapping_add) };
+                outbox.push(&shards, numbers[0], Update::Total(Box::new(total))).await;
             }
             outbox.flush(&shards).await;
 
@@ -152,24 +163,6 @@ impl Publisher {
         let machine = self.directory.machine();
         let shard = machine.topology().shard_at(first).filter(|shard| shard.owner == self.me)?;
         Some((shard.token.epoch, machine.state_at(first)?.keys().clone()))
-    }
-}
-
-impl Checks {
-    fn begin(&self, first: Slot) {
-        self.0.borrow_mut().insert(first, (Instant::now(), FIRST_CHECK_PAUSE));
-    }
-
-    /// The numbers of the shards to check now.
-    fn take_due(&self, shards: &ShardMap) -> BTreeSet<usize> {
-        let (now, mut due) = (Instant::now(), BTreeSet::new());
-        for (first, (at, pause)) in self.0.borrow_mut().iter_mut().filter(|(_, (at, _))| *at <= now) {
-            // Shards that were founded together would otherwise all be checked at once, for ever.
-            *at = now + pause.mul_f64(rand::random_range(0.75..1.25));
-            *pause = LAST_CHECK_PAUSE.min(2 * *pause);
-            due.insert(shards.number_at(*first));
-        }
-        due
     }
 }
 

@@ -45,6 +45,14 @@ impl ShardMap {
         self.owners.get(number).copied()
     }
 
+    pub(super) fn owners(&self) -> &[NodeId] {
+        &self.owners
+    }
+
+    pub(super) fn owned_by(&self, node: NodeId) -> impl Iterator<Item = usize> {
+        (0..self.len()).filter(move |number| self.owners[*number] == node)
+    }
+
     pub(super) fn is_owner(&self, node: NodeId) -> bool {
         self.owners.contains(&node)
     }

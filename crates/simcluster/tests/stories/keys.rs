@@ -99,8 +99,8 @@ fn without_faults_each_hint_is_sent_once() {
         let sent = sim.work_during(put).await.sent["Prefixes"].bytes;
 
         assert_eq!(total(&sim, |it| it.indexed_keys).await?, 660);
-        // Two steps for each new hint, and for one checksum of each pair of shards.
-        assert!(sent < 2 * (60 + 20 * 20) * 40, "{sent} bytes");
+        // Two steps for each new hint, and for one checksum of each pair of owners.
+        assert!(sent < 2 * (60 + 5 * 5) * 40, "{sent} bytes");
         Ok(())
     });
 }
