@@ -23,3 +23,6 @@ A caller who expects another session to go further can use `cache.resolve`, or a
 **Test.** `known_issues/turn-misses-other-sessions.py`.
 
 **Cost.** Those blocks are computed again.
+
+**What to try next.** All nodes of a crowded entry now [go on to a rare key](bug-crowded-key-hides-sessions.md#the-limit-of-64-hosts). If an owner also told a node when another shares its entry,
+a turn would know without asking whether any other session can go further, and ordinary turns would pay nothing. That was not built. Publishing every key of every session would do too, for [a fifth more of each turn](one-index.md).

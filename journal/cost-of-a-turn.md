@@ -127,3 +127,30 @@ An early run of `harbor-faults` (30 s; ten hosts killed from 4 s to 16 s, an own
 shard had two backups. Four shards lost their owner and a backup together, and began afresh when the hosts returned. 411 of 460,116 bystanders' turns, in 182 sessions, waited over 1 s,
 the longest 15.5 s. Their number and times fit those four shards, and were [matched to them](fencing.md#groups) later.
 Ten dead of 400 include two neighbours about one time in three, so this is the ordinary price of groups on a ring.
+
+## By keys
+
+The first 16 s of `harbor`, one run each on a quiet machine of 32 cores. Messages were counted by kind with a throwaway patch.
+
+| messages a turn | sessions | by keys | by keys with disks, at first | the same, later |
+|---|---|---|---|---|
+| requests and replies | 2.5 | 4.9 | 9.5 | 5.7 |
+| to and from backups | 3.4 | 6.0 | 11.5 | 7.1 |
+| lookups and hints | 0.2 | 3.6 | 8.9 | 5.4 |
+| "has this shard a new owner?" | 0 | 0.1 | **30.2** | 0.1 |
+| fragments and their holders' pings | | | **36.0** | 2.5 |
+| marks | | | 3.0 | 0.8 |
+| all | 6.8 | 15.2 | 100.7 | 22.7 |
+| µs of the nodes | 736 | 1,457 | 4,604 | 2,138 |
+| failed turns | 0 | 0 | 739 | 0 |
+| `tail_ms` | 4.3 | 316 | 35,084 | 17,350 |
+
+Most of the collapse was work that slowness itself caused.
+
+- A request that was unanswered for half a lease had both backups asked at every tick, and was sent again after two leases. Those times now follow how long answers take, as the lease does.
+- A late answer to a ping started a pass over all fragments. See [drive groups](drive-groups.md).
+- On full drives, every holder asked every owner for marks after each 64th of its drives was written. At 100 calm hosts that was 3.6 of 24 messages. Beyond 16 owners, each now adds 100 ms that writes cannot shorten.
+  So drives that turn over within seconds may evict an idle session before they hear of a free. Real drives take minutes for a 64th.
+
+**A put without its link** was tried, to see what "the first version wins" costs. It had 11.4 messages and 1,351 µs, against 15.2 and 1,457. That saves 7%, and a weaker promise would need a quarter to be worth it.
+It also shows that neither 8 messages nor 600 µs can be had from fewer commits. The profile is flat: no function of ours has over 2% of the machine.

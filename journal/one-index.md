@@ -1,23 +1,26 @@
-# One index of keys: the publisher, built and not merged
+# One index of keys
 
-**Problem.** A put's writer pushes a hint for each key, once. Each way of losing that has its own cure: every holder scans its memory, every owner
-[reads all of its chains from the drives](bug-one-death-reads-every-chain.md), and a sweep commits in every shard to learn which chains have ended. Named sessions have [a second index](prefix-index.md) and a second search.
+**Problem.** A put's writer pushed a hint for each key, once. Each way of losing that had its own cure: every holder scanned its memory, every owner
+[read all of its chains from the drives](bug-one-death-reads-every-chain.md), and a sweep committed in every shard to learn which chains had ended. Named sessions have [a second index](prefix-index.md) and a second search.
 
 The plan was one index, derived from committed records. Its publisher was to be built first, and given up if `harbor` lost more than a tenth.
 
-**Outcome.** It was built for chains, on the branch `index`: 1,746 lines in place of 1,223, tests included. It mends the death, but memory and the tail got worse. So it is not merged. The one search and sparse cold keys were not begun.
+**Outcome.** The publisher serves chains. It mends the death and the sweep, and costs about 27 bytes a block. Its first build failed on the tail, and was mended.
+Named sessions keep their own index, and cold keys are not sparse: see the last section. So the module did not shrink.
 
 ## The design
 
 - A put brings a fingerprint of 48 bits for each key, in the commit that it makes anyway. The shard keeps them by position, beside the records, so no reply carries them.
 - Every 350 ms the owner compares a snapshot of them with the last. Snapshots share what has not changed, so applying an entry needs no hook. Additions and removals go through the four forwarders.
-- Both sides keep a sum of digests for each pair of shards. The owner sends its sums in the same stream, so hints that are under way cause no mismatch. A pair that differs is stated again, and what that leaves out is dropped.
+- Both sides keep a sum of digests for each pair of shards. The owner sends each other owner their total in the same stream, so hints that are under way cause no mismatch.
+  If that differs, it sends the sum of each pair. A pair that differs is stated again, and what that leaves out is dropped.
+- A link lies in the same shard as its key's hints. So the sweep asks only about links whose chain has no hint there, and in a calm cluster about none.
 - Checks follow a change of shards or a gap in the parcels' numbers, and then thin out to one in 38 s. An epoch fences a deposed owner.
 - Hints that must be there at once are still pushed, into a table of their own that forgets them in seconds. In the main table they would spoil the sums.
 - An heir's inherited keys are logged only once a host has them through it alone. Otherwise each key of a prompt would have a hint for every conversation.
 - The keys of chains from format 9 are read from the drives once.
 
-## Measurements
+## Measurements of the first build
 
 A quiet machine of 32 cores, old and new in turn, with seeds 41 to 43.
 
@@ -58,7 +61,7 @@ Profiles at 25 and 50 hosts, of a lightly optimized build on a busy machine, are
 Most of the rest is library code that was not traced to its callers. Batches of hints are under one of a turn's twenty messages. So **no index can bring a turn to 600 µs and 8 messages**.
 That needs fewer round trips. A turn by keys has a lookup, the link's commit and the append's commit, and then its writes to the drives.
 
-## The tail's cause was not found
+## The first build's tail
 
 | suspect | evidence |
 |---|---|
@@ -67,14 +70,22 @@ That needs fewer round trips. A turn by keys has a lookup, the link's commit and
 | All owners check at once, since they started together: 65,000 sums through each forwarder | Not tested. It grows with the square of the shards, so 50 hosts would not show it |
 | The sweep of links, whose pause no longer counts hints, now falls within the run | Its share does rise during that run, to about 0.5%. Not tested further |
 
-The next run should record when the slow turns happen, and spread the checks over time.
+Both of the last two were removed, and so was a third: forwarders decoded and encoded every hint, and now pass parcels on as bytes.
+
+The checks were first only spread over time. The simulator then showed what they cost, at 260 hosts with four chains each:
+
+| | idle, for a host and a second | one owner's death |
+|---|---|---|
+| A sum for each pair of shards | 1,500 B | 31,000 messages, 81 MB |
+| A total for each pair of owners | 112 B | 13,800 messages, 7 MB |
 
 ## Wrong turns
 
 - The first build forgot each snapshot after its round, so every hint arrived by a restatement. Every test that was run passed, while the nodes sent six times the bytes. A loop that converges hides its own bugs, so a story now bounds the bytes.
 - A publisher at first went round a forwarder that was silent for 500 ms. Its parcels would then overtake each other and count as lost, just when the machine is slow. That was wrongly blamed for the bytes above, and changed all the same.
+- With the totals, the epochs seemed needless: a node could believe only the owner that its own map names. An existing test showed that a node which has missed a takeover then believes the deposed owner, and drops a young chain's hints. Totals now carry the epochs.
 
-## What to try next
+## What was not built
 
 By arithmetic, for each block:
 

@@ -101,3 +101,26 @@ A cheaper turn would remove the overload. Short of that, seats should age by the
 - Growth first had to be by eight calls each time. With sessions the backlog lies in the engine, and the pile only creeps up to the number of sessions. Two runs never shed, and one failed 9,682 turns.
   Now any new height counts. If all sessions of an engine are waiting within two seconds, it still looks like callers that wait for their answers, and is not shed.
 - Tuning on a machine with a load average of 100 was useless: a core's capacity varied threefold from one minute to the next.
+
+## A sweep of the constants
+
+Each is one run at three times capacity, four at a time on a quiet machine of 32 cores. The peaks there were 3,456 good turns a second by keys and 7,800 with sessions.
+
+| good turns a second, and late ones | by keys | with sessions |
+|---|---|---|
+| as it was | 1,142, 655 | 4,476, 2,855 |
+| a least window of 16 instead of 6 | 1,239, 625 | 5,098, 2,903 |
+| a round trip is slow from 100 ms instead of 40 | 220, 2,585 | 3,437, 6,119 |
+| the cutoff falls from a wait of 250 ms instead of 100 | 1,133, 690 | 4,377, 3,454 |
+| it creeps up four times as fast | 1,350, 662 | 4,726, 2,705 |
+| a call is shed after 200 ms instead of 1 s | 1,619, 533 | 4,427, 3,044 |
+| that, and a least window of 12 | 1,215, 476 | 4,821, 3,024 |
+| that, and shedding begins after 0.75 s instead of 2.25 | 1,210, 302 | 4,429, 1,996 |
+| that, a wait of 150 ms and a threefold creep | 1,026, 408 | 4,273, 3,470 |
+| the last with a least window of 3 | 1,172, 410 | 3,847, 3,232 |
+
+Runs by keys differ by a third for no visible reason, so the 1,619 is not believed. Only the window was changed, to 12: three pairs with sessions agree that doubling it gains a tenth.
+
+**No constant comes near 90%.** With sessions the nodes serve 95% of the peak, but two fifths of that is late. A session's turns then come every 200 ms on average, and wait for each other.
+By keys they serve 57%. The rest of their time goes, by the earlier profile, to the local answers of those that are shed.
+The sweep went towards longer queues, and all of that was worse. A slow round trip from 20 ms is the next thing to measure on a quiet machine. On a busy one, runs of it told nothing.
