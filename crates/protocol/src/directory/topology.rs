@@ -58,13 +58,10 @@ impl Topology {
         self.owners.contains_key(&node)
     }
 
-    /// Whether some life of this node owns a shard, or it is to found some. In a cluster that is not large, all that are not transient count.
+    /// Whether some life of this node owns a shard, or it is to found some. In a cluster that is not large, all count.
     pub(super) fn has_seat(&self, key: NodeKey) -> bool {
         let first = self.owners.range(NodeId { key, incarnation: Incarnation(0) }..).next();
-        let is_transient = || self.member(key).is_some_and(|it| it.transient);
-        !self.is_large() && !is_transient()
-            || first.is_some_and(|(owner, _)| owner.key == key)
-            || self.founders.contains(&key)
+        !self.is_large() || first.is_some_and(|(owner, _)| owner.key == key) || self.founders.contains(&key)
     }
 
     /// The members that make the first shards, in the order of the ring.

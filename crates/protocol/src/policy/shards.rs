@@ -10,6 +10,9 @@ use super::{Policy, descending, least, mean};
 
 /// An owner is relieved once it serves this many times the mean, and this many requests a second more.
 const OVERLOADED: (f64, f64) = (1.5, 100.0);
+/// Each host without a seat adds this to that margin. All of them hear of a handover, and then ask the new owner about
+/// their sessions, which would make that the next to be relieved.
+const MARGIN_PER_UNSEATED: f64 = 1.0;
 /// It is relieved down to this, and nobody is loaded beyond it.
 const COMFORTABLE: (f64, f64) = (1.2, 30.0);
 /// A shard with less than this share of a mean node's requests is not worth a handover.
@@ -65,8 +68,9 @@ impl Policy for SpreadShards {
             return retirements;
         }
         let mut plan = Plan::new(load);
+        let overloaded = (OVERLOADED.0, OVERLOADED.1 + MARGIN_PER_UNSEATED * others.len() as f64);
         for node in descending(&plan.requests) {
-            if plan.requests[node] > plan.limit(OVERLOADED) {
+            if plan.requests[node] > plan.limit(overloaded) {
                 plan.relieve(node);
             }
         }

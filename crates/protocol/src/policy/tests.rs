@@ -271,3 +271,14 @@ fn a_meter_sees_load_that_lasts_and_not_a_burst() {
     assert_eq!(highest_rate([8, 8, 300, 8, 8, 8]), 8.0);
     assert!(highest_rate([8, 8, 300, 300, 300, 300]) > 200.0);
 }
+
+#[test]
+fn a_large_fleet_hands_a_shard_over_only_for_a_load_that_is_worth_it() {
+    let relieves = |rate: f64, unseated: usize| {
+        let mut load = founded(8, |shard| if shard % 8 == 0 { rate } else { 15.0 });
+        load.nodes.extend((8..8 + unseated).map(|number| NodeLoad { has_seat: false, ..node(number) }));
+        !SpreadShards.propose(&load).is_empty()
+    };
+
+    assert_eq!([relieves(100.0, 0), relieves(100.0, 1000), relieves(1000.0, 1000)], [true, false, true]);
+}

@@ -13,7 +13,7 @@ use tensorkeel_core::{ChunkId, ChunkRef, Namespace};
 use tensorkeel_protocol::disk::Goal;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::locator::{Locator, Scope};
 use super::wire::MAX_ITEMS;
@@ -63,7 +63,7 @@ impl Audit {
     async fn run(self: Rc<Self>) {
         let ahead_bytes = self.memory.arena().usage().capacity_bytes / AHEAD_DIVISOR;
         loop {
-            sleep(INTERVAL).await;
+            self.locator.groups.rest(INTERVAL).await;
             self.answered.borrow_mut().retain(|_, at| at.elapsed() < RECENT);
             self.ask(self.unanswered(self.memory.next_striped(None, ahead_bytes, true, MAX_ITEMS), RECENT))
                 .await;

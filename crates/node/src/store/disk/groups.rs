@@ -9,7 +9,8 @@ use tensorkeel_core::{DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
 use tensorkeel_packing::Codes;
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{
-    Condition, Fill, Health, Layout, Planner, Standing, provisional_group, ring_from, stripe_of,
+    Condition, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, provisional_group, ring_from,
+    stripe_of,
 };
 use tokio::sync::watch;
 
@@ -102,6 +103,20 @@ impl Groups {
         let inherited =
             before.take_while(|(stripe, _)| is_next(**stripe)).filter(|(_, it)| !it.holders.is_empty());
         inherited.map(|(stripe, _)| stripe).chain(&*self.named.borrow()).copied().collect()
+    }
+
+    /// See [`Directory::rest`].
+    pub(super) async fn rest(&self, pause: Duration) {
+        self.directory.rest(pause).await;
+    }
+
+    /// Waits for a change, or until the next round of pings.
+    pub(super) async fn until_next_look(&self, changed: &mut watch::Receiver<()>) {
+        tokio::select! {
+            biased;
+            _ = changed.changed() => {}
+            () = self.rest(PING_INTERVAL) => {}
+        }
     }
 
     pub(super) fn topology(&self) -> Ref<'_, Topology> {

@@ -33,7 +33,7 @@ type Inbox = mpsc::UnboundedSender<(NodeId, Option<(u64, Holdings)>)>;
 /// This node's searches.
 pub(super) struct Locator {
     clock: Clock,
-    groups: Rc<Groups>,
+    pub(super) groups: Rc<Groups>,
     links: Rc<Links>,
     directory: Rc<Directory>,
     last_id: Cell<u64>,

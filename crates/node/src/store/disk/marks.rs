@@ -173,7 +173,7 @@ impl Marks {
     async fn enforce_quotas(self: Rc<Self>) {
         let mut took = Duration::ZERO;
         loop {
-            sleep((took * QUOTA_PAUSE_FACTOR).clamp(MIN_QUOTA_PAUSE, MAX_QUOTA_PAUSE)).await;
+            self.directory.rest((took * QUOTA_PAUSE_FACTOR).clamp(MIN_QUOTA_PAUSE, MAX_QUOTA_PAUSE)).await;
             let (began, over_quota) = (Instant::now(), self.holder.over_quota());
             if !over_quota.is_empty() {
                 self.refresh().await;

@@ -473,7 +473,7 @@ impl Disks {
 
     async fn run_upkeep(self: Rc<Self>) {
         loop {
-            sleep(UPKEEP_INTERVAL).await;
+            self.groups.rest(UPKEEP_INTERVAL).await;
             self.holder.drives().inspect(|drives| drives.trim());
             self.exchange.buffers.trim();
             // That shows whether a drive that has had an error gives nothing else, and when it works again.

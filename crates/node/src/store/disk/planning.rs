@@ -12,7 +12,7 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::{DriveGroup, NodeKey, Stripe};
 use tensorkeel_protocol::disk::{PING_INTERVAL, Standing, stripe_of};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::sleep;
 use tracing::{debug, info};
 
 use super::groups::Groups;
@@ -33,6 +33,7 @@ pub(super) struct Planning {
 impl Planning {
     pub(super) async fn run(self) {
         spawn_local(ping(self.groups.clone(), self.locator.clone()));
+        spawn_local(ping_awaited(self.groups.clone(), self.locator.clone()));
         let mut changed = self.groups.changed.subscribe();
         loop {
             // While the first hosts join, each of them would change several groups.
@@ -48,7 +49,7 @@ impl Planning {
                 }
                 join_all(changes.iter().map(|(stripe, group)| self.record(*stripe, group))).await;
             }
-            drop(timeout(PING_INTERVAL, changed.changed()).await);
+            self.groups.until_next_look(&mut changed).await;
         }
     }
 
@@ -104,18 +105,22 @@ impl Planning {
 }
 
 async fn ping(groups: Rc<Groups>, locator: Rc<Locator>) {
-    let (mut changed, mut next) = (groups.changed.subscribe(), Instant::now());
     loop {
-        let mut nodes = Vec::from_iter(groups.health.borrow().awaited());
-        let is_eager = !nodes.is_empty();
-        if Instant::now() >= next {
-            let are_watched = groups.topology().is_large();
-            (nodes, next) = (groups.health.borrow_mut().pings(are_watched), Instant::now() + PING_INTERVAL);
-        }
+        let are_watched = groups.topology().is_large();
+        let nodes = groups.health.borrow_mut().pings(are_watched);
         nodes.into_iter().for_each(|node| locator.ping(node));
-        match is_eager {
-            true => sleep(EAGER_INTERVAL).await,
-            false => drop(timeout_at(next, changed.changed()).await),
+        groups.rest(PING_INTERVAL).await;
+    }
+}
+
+async fn ping_awaited(groups: Rc<Groups>, locator: Rc<Locator>) {
+    let mut changed = groups.changed.subscribe();
+    loop {
+        let nodes = Vec::from_iter(groups.health.borrow().awaited());
+        nodes.iter().for_each(|node| locator.ping(*node));
+        match nodes.is_empty() {
+            true => groups.until_next_look(&mut changed).await,
+            false => sleep(EAGER_INTERVAL).await,
         }
     }
 }

@@ -60,7 +60,7 @@ impl Renewals {
                 usage.written_bytes.saturating_sub(before) > usage.capacity_bytes / TURNOVER_DIVISOR
             };
             while began.elapsed() < INTERVAL && !has_turned() {
-                sleep(POLL).await;
+                self.locator.groups.rest(POLL).await;
             }
             self.report(has_turned()).await;
         }

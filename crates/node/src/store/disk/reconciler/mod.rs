@@ -21,7 +21,7 @@ use tensorkeel_protocol::disk::{
 };
 use tokio::sync::{OnceCell, watch};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use super::exchange::Exchange;
@@ -120,7 +120,7 @@ impl Reconciler {
                 info!(written, took = ?now.since(began), "has moved fragments, or made lost ones again");
             }
             passes.ended(now, &due, pass.outlines, pass.left.take());
-            drop(timeout(PING_INTERVAL, changed.changed()).await);
+            self.groups.until_next_look(&mut changed).await;
         }
     }
 
