@@ -86,9 +86,9 @@ fn is_outstanding(info: &libc::tcp_info) -> bool {
     info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0 && has_room
 }
 
-/// Whether the peer's kernel has been heard just now, or answers a keepalive probe within `timeout`. It blocks.
-pub(crate) fn is_answered(socket: &std::net::TcpStream, timeout: Duration) -> bool {
-    let is_silent = || info(socket).is_some_and(|info| silence(&info) > PROBE_AFTER);
+/// Whether the peer's kernel has been heard just now or within `trust`, or answers a keepalive probe within `timeout`. It blocks.
+pub(crate) fn is_answered(socket: &std::net::TcpStream, trust: Duration, timeout: Duration) -> bool {
+    let is_silent = || info(socket).is_some_and(|info| silence(&info) > PROBE_AFTER.max(trust));
     if !is_silent() {
         return true;
     }
@@ -101,7 +101,7 @@ pub(crate) fn is_answered(socket: &std::net::TcpStream, timeout: Duration) -> bo
         if began.elapsed() >= timeout {
             return false;
         }
-        std::thread::sleep(PROBE_POLL);
+        std::thread::sleep(PROBE_POLL.max(began.elapsed() / 2));
     }
     options.set_keepalive(false).is_ok()
 }
@@ -159,7 +159,7 @@ mod tests {
         let (socket, _callee) = (std::net::TcpStream::connect(listener.local_addr()?)?, listener.accept()?);
         for _ in 0..2 {
             std::thread::sleep(PROBE_AFTER + Duration::from_millis(100));
-            assert!(is_answered(&socket, Duration::from_secs(10)));
+            assert!(is_answered(&socket, Duration::ZERO, Duration::from_secs(10)));
             assert!(!SockRef::from(&socket).keepalive()?);
         }
         Ok(())

@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
 
-use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
 
 /// An idle thread holds about a megabyte of the heap, and a new one costs only microseconds.
@@ -19,6 +19,8 @@ const STACK_BYTES: usize = 1536 << 10;
 const MAX_THREADS: usize = 512;
 
 type Job = Box<dyn FnOnce() + Send>;
+/// The standard library's, since crossbeam's receiver yields the processor four times before it sleeps.
+type Sender = Arc<SyncSender<Job>>;
 
 /// A pool of threads that grows with its work and shrinks without. They never hold up the process's exit.
 #[derive(Clone)]
@@ -31,7 +33,7 @@ pub struct Workers {
 struct State {
     threads: usize,
     /// The way to each thread that is waiting, the latest last.
-    idle: Vec<Sender<Job>>,
+    idle: Vec<Sender>,
     queue: VecDeque<Job>,
 }
 
@@ -62,7 +64,8 @@ impl Workers {
     }
 
     fn take_jobs(&self) {
-        let (me, jobs) = bounded(1);
+        let (me, jobs) = sync_channel(1);
+        let me = Arc::new(me);
         loop {
             let job = match self.queued_or_idle(&me).map_or_else(|| jobs.recv_timeout(KEEP), Ok) {
                 Ok(job) => job,
@@ -73,7 +76,7 @@ impl Workers {
         }
     }
 
-    fn queued_or_idle(&self, thread: &Sender<Job>) -> Option<Job> {
+    fn queued_or_idle(&self, thread: &Sender) -> Option<Job> {
         let mut state = self.state.lock();
         let job = state.queue.pop_front();
         if job.is_none() {
@@ -83,9 +86,9 @@ impl Workers {
     }
 
     /// Returns false if the thread has just been chosen for a job.
-    fn retire(&self, thread: &Sender<Job>) -> bool {
+    fn retire(&self, thread: &Sender) -> bool {
         let mut state = self.state.lock();
-        let retired = state.idle.extract_if(.., |it| it.same_channel(thread)).count();
+        let retired = state.idle.extract_if(.., |it| Arc::ptr_eq(it, thread)).count();
         state.threads -= retired;
         retired > 0
     }
@@ -95,6 +98,8 @@ impl Workers {
 mod tests {
     use std::collections::HashSet;
     use std::sync::Barrier;
+
+    use crossbeam_channel::bounded;
 
     use super::*;
 

@@ -38,6 +38,8 @@ use crate::tls::{Handshakes, Tls};
 use crate::{Urgency, Workers};
 
 const MAX_POOLED_STREAMS: usize = 512;
+/// No firewall forgets a connection for so short a silence.
+const ROUTINE_TRUST: Duration = Duration::from_secs(4);
 /// Well under the time after which the callee closes an idle stream, so that the two never race.
 const MAX_POOLED_TIME: Duration = Duration::from_secs(server::IDLE_TIMEOUT.as_secs() / 2);
 
@@ -108,6 +110,25 @@ impl Streams {
 
     /// The same, for a caller that has others to turn to.
     pub fn connect_within(&self, to: NodeId, service: Service, timeout: Duration) -> io::Result<Stream> {
+        self.connect_trusting(to, service, timeout, Duration::ZERO)
+    }
+
+    /// The same as [`Self::connect`], for exchanges that come every second or so and that no turn waits for.
+    ///
+    /// To probe the stream before each would cost more than a small exchange does.
+    pub fn connect_for_routine(&self, to: NodeId, service: Service) -> io::Result<Stream> {
+        self.connect_trusting(to, service, CONNECT_TIMEOUT, ROUTINE_TRUST)
+    }
+
+    /// A pooled stream that has been silent for no longer than `trust` is not probed.
+    fn connect_trusting(
+        &self,
+        to: NodeId,
+        service: Service,
+        timeout: Duration,
+        trust: Duration,
+    ) -> io::Result<Stream> {
+        let works = |socket: &TcpStream| socket::is_answered(socket, trust, STALL.min(timeout));
         let via = self.0.endpoint.via(to).filter(|_| service.may_relay());
         let endpoint = &self.0.endpoint;
         let is_spread = via.is_none() && service.is_cheap_to_repeat();
@@ -117,14 +138,14 @@ impl Streams {
             (Tenancy::on(endpoint.rails.first()), None)
         };
         let on_its_rail = ends.and_then(|ends| {
-            self.reuse(to, None, service, &tenancy.0, timeout)
+            self.reuse(to, None, service, &tenancy.0, works)
                 .or_else(|| self.dial_on(&tenancy.0, ends, to, service))
         });
         let mut stream = match on_its_rail {
             Some(stream) => stream,
             None => {
                 tenancy = Tenancy::on(endpoint.rails.first());
-                self.reuse(to, via, service, &tenancy.0, timeout)
+                self.reuse(to, via, service, &tenancy.0, works)
                     .map_or_else(|| self.dial(to, via, service, timeout), Ok)?
             }
         };
@@ -138,11 +159,11 @@ impl Streams {
         via: Option<NodeId>,
         service: Service,
         rail: &Rail,
-        timeout: Duration,
+        works: impl Fn(&TcpStream) -> bool,
     ) -> Option<Stream> {
         let suits = |stream: &Stream| stream.rail.place == rail.place && stream.leads_to(to, via, service);
         let stream = std::iter::from_fn(|| self.take_pooled(suits)).find(Stream::is_quiet)?;
-        if socket::is_answered(&stream.wire.socket, STALL.min(timeout)) {
+        if works(&stream.wire.socket) {
             return Some(stream);
         }
         // A firewall has forgotten it, and then probably the older ones too.

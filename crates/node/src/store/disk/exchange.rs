@@ -124,7 +124,9 @@ impl Exchange {
             if to == this.me {
                 return Ok(this.holder.write(&puts, &parts, urgency, payload.reason()));
             }
-            let mut stream = handle.attach(this.streams.connect(to, Service::Fragments)?)?;
+            let connect =
+                if urgency == Urgency::Turn { Streams::connect } else { Streams::connect_for_routine };
+            let mut stream = handle.attach(connect(&this.streams, to, Service::Fragments)?)?;
             stream.send(&Request::Write(puts, urgency, payload.reason()), urgency)?;
             stream.write_all_vectored(parts.iter().flatten().copied(), urgency)?;
             let receipt = stream.receive(urgency)?;
