@@ -12,6 +12,6 @@ Another tester then showed that LMCache stores the old weights' pages under the 
 
 **Test.** `engines/tests/test_vllm_updates.py`.
 
-**Cost.** Such an engine shares nothing until it restarts.
+**Cost.** Such an engine shared nothing until it restarted. Now [the cache follows the weights](cache-follows-weights.md).
 
-**What is left.** Code of a trainer's own that changes weights with none of these calls cannot be seen. It must reset the external cache, as [the documents](../docs/vllm.md) say.
+**What is left.** Code of a trainer's own that changes weights with none of these calls cannot be seen. It must reset the cache, as [the documents](../docs/training.md) say.

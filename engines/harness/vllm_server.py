@@ -4,7 +4,8 @@ import json
 import re
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -95,6 +96,21 @@ class Vllm(Server):
     def forget(self) -> None:
         """Empties vLLM's own prefix cache, once the saves under way are done and no request runs."""
         until(lambda: self.call("/reset_prefix_cache", {})["success"])
+
+    def reload(self, folder: Path) -> None:
+        body = {"method": "reload_weights", "kwargs": {"weights_path": str(folder)}}
+        self.open("/collective_rpc", body).close()
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        """Empties vLLM's own cache. Requests under way are computed again afterwards."""
+        self.open("/pause?mode=keep&clear_cache=true", {}).close()
+        yield
+        self.open("/resume", {}).close()
+
+    def switch_to(self, folder: Path) -> None:
+        with self.paused():
+            self.reload(folder)
 
     def metric(self, name: str) -> float:
         with self.open("/metrics") as response:

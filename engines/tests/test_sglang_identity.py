@@ -162,15 +162,19 @@ def test_states_of_one_size_and_another_dtype_have_other_keys():
 
 def test_no_call_gets_through_while_another_thread_is_leaving(site, monkeypatch):
     storage = TensorkeelStorage(SimpleNamespace(extra_config={"socket": site.cluster.socket(0)}))
-    storage._namespace, slipped, close = "leaving", [], storage.close
+    storage._namespace, storage._weights, slipped, close = "leaving", sglang.FIRST, [], storage.close
     monkeypatch.setattr(storage, "close", lambda: slipped.append(storage._attempt(lambda _: True)) or close())
     monkeypatch.setattr(sglang.sglang_plugin, "process", sglang.sglang_plugin.Process())
     with get_context().override_server_args(model_path=str(TINY)):
         assert storage._attempt(lambda _: True)
-        get_context().override("test", weight_version="step 100")
+        storage.clear()
 
         assert storage._attempt(lambda _: True) is None
         assert slipped == [None]
+
+
+def test_a_new_version_of_which_no_hook_has_heard_ends_the_sharing():
+    assert namespace(meanwhile=lambda: get_context().override("test", weight_version="step 100")) is None
 
 
 @pytest.mark.parametrize("is_relative", [False, True])

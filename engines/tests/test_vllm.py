@@ -167,7 +167,7 @@ def test_a_crowd_that_is_preempted_gets_the_right_tokens_and_saves_the_right_blo
     assert [(answer.tokens, answer.cached_tokens) for answer in later] == [(e[130:], 320) for e in expected]
 
 
-def test_an_engine_whose_weights_may_have_changed_leaves_the_shared_cache(site):
+def test_an_engine_whose_weights_are_the_same_after_a_full_reset_keeps_its_namespace(site):
     tokens = prompt("reset")
     site.retrained.generate(tokens)
     site.retrained.forget()
@@ -176,4 +176,4 @@ def test_an_engine_whose_weights_may_have_changed_leaves_the_shared_cache(site):
 
     site.retrained.call("/reset_prefix_cache?reset_external=true", {})
 
-    assert site.retrained.generate(tokens).cached_tokens == 0
+    assert site.retrained.generate(tokens).cached_tokens == WHOLE

@@ -91,7 +91,7 @@ def test_a_length_that_was_fitted_to_the_memory_is_not_taken_for_one_that_was_gi
     def namespace(length):
         config.model_config = ModelConfig(str(TINY), max_model_len=length)
         config.model_config.max_model_len = 256
-        return layout.namespace(config, caches, [], 0, "weights", None)
+        return layout.namespaces(config, caches, [], 0, None)("weights")
 
     assert namespace(256) == namespace(256) != namespace(-1)
 

@@ -52,7 +52,7 @@ def names(config, gpu=H100, dtype=torch.float32):
     config.instance_id, (capability, fp8) = uuid.uuid4().hex, gpu
     answers = {"get_device_capability": lambda *_: DeviceCapability(*capability), "fp8_dtype": lambda _: fp8}
     with patch.multiple(type(current_platform), **answers):
-        namespace = layout.namespace(config, caches(dtype), [], 0, layout.weights(config) or "unknown", None)
+        namespace = layout.namespaces(config, caches(dtype), [], 0, None)(layout.weights(config) or "unknown")
         return namespace, lmcache_salts._mark(config, caches(dtype))
 
 

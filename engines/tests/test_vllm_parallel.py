@@ -1,7 +1,7 @@
 """Tensor parallelism: the ranks share one record, in which each has its part of every block."""
 
 import torch
-from harness.models import TINY
+from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.vllm_server import Vllm, connector
 from support import altered, cluster_of, prompt
@@ -45,6 +45,13 @@ def test_two_ranks_hand_a_conversation_to_two_others():
             wrong, cached = turn()
             assert cached == 640
             assert wrong != cold.tokens
+
+            client.publish("tiny", "2", TINY_RETRAINED)
+            for engine in engines:
+                engine.switch_to(checkout(client, "tiny", "2"))
+            retrained = first.generate(tokens, "chat")
+            first.forget()
+            assert (retrained.cached_tokens, turn()) == (0, (retrained.tokens, 640))
 
 
 def test_two_ranks_and_one_share_a_cache_both_ways():

@@ -127,6 +127,12 @@ def processor_at(model: StrPath, revision: str | None = None) -> str:
         return ""
 
 
+def settings_at(folder: StrPath) -> str:
+    """The identity of the files that say what is computed from a folder's weights."""
+    files = [file for file in _settings_files(Path(folder), "config.json") if ".index" not in file.name]
+    return digest([[file.name for file in files], _hash_files(files)])
+
+
 def model_settings(config: dict[str, object]) -> dict[str, object]:
     """A Hugging Face configuration as it is in effect, less where it was read from."""
     return {

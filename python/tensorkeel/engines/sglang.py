@@ -9,6 +9,7 @@ the node can keep a conversation together and find it from its start.
 
 import ctypes
 import logging
+import threading
 from collections.abc import Callable, Sequence
 from functools import partial
 from importlib.metadata import version
@@ -24,12 +25,13 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransferResult,
     l3_page_span,
 )
-from sglang.srt.runtime_context import get_context, get_exec, get_lora, get_mm, get_model, get_observability
+from sglang.srt.runtime_context import get_exec, get_lora, get_mm, get_model, get_observability
 
 import tensorkeel as tk
-from tensorkeel.engines import identity, sglang_plugin, sglang_variations
+from tensorkeel.engines import identity, sglang_plugin, sglang_updates, sglang_variations
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.provenance import FIRST
 from tensorkeel.engines.ranks import MAX_BLOCK_BYTES
 
 T = TypeVar("T")
@@ -55,7 +57,10 @@ class TensorkeelStorage(HiCacheStorage):
         self._config = config
         self._options = config.extra_config or {}
         self._layer = Layer.from_options(self._options)
-        self._has_left = False
+        self._weights: str | None = None
+        self._namespace: str | None = None
+        """That of `_weights`."""
+        self._moving = threading.Lock()
         self._suffixes: dict[str, list[str]] = {}
         """For each further pool, how the keys of a page's blocks end."""
 
@@ -66,21 +71,10 @@ class TensorkeelStorage(HiCacheStorage):
         # measured, and no journal entry covers it.
         zero_copy = bool(self._options.get("interface_v1"))
         self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
-        self._namespace, flag = None, sglang_variations.record_of_each_token()
-        if not flag and (variations := sglang_variations.of(_dtype(self._config))) is not None:
-            # `weights` names the weights, and so saves hashing them. Off because a name that outlives its
-            # contents gives stale blocks (journal/engine-adapters.md). Set it if they come from no local
-            # file, and change it with the weights. The gain was not measured.
-            weights = self._options.get("weights")
-            self._namespace = _namespace(self._config, pool, weights, self._parts, **variations)
-        if flag:
+        if flag := sglang_variations.record_of_each_token():
             logger.warning("tensorkeel: only computing a token tells what %s reports", flag)
             self.clear()
-        elif self._namespace is None:
-            logger.warning("tensorkeel: the weights or their files have changed since they were loaded")
-            self.clear()
-        else:
-            logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
+        self._namespace_in_use()
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: Any) -> None:
         name = str(host_pool_name)
@@ -187,7 +181,7 @@ class TensorkeelStorage(HiCacheStorage):
 
     def clear(self) -> None:
         """Other engines may rely on these blocks, so this one stops using them instead."""
-        sglang_plugin.process.has_left = self._has_left = True
+        sglang_plugin.process.has_left = True
         self.close()
         logger.warning("tensorkeel: this engine no longer uses the shared cache")
 
@@ -203,9 +197,30 @@ class TensorkeelStorage(HiCacheStorage):
         return None if namespace is None else self._layer.write(namespace, call)
 
     def _namespace_in_use(self) -> str | None:
-        if not self._has_left and _must_leave():
-            self.clear()
-        return None if self._has_left else self._namespace
+        with self._moving:
+            if (weights := _shared_weights()) is None:
+                return None
+            if weights != self._weights:
+                self._namespace, self._weights = self._namespace_of(weights), weights
+                if self._namespace:
+                    logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
+                else:
+                    logger.warning(
+                        "tensorkeel: files have changed since they were loaded, so nothing is shared"
+                    )
+            return self._namespace
+
+    def _namespace_of(self, weights: str) -> str | None:
+        if (variations := sglang_variations.of(_dtype(self._config))) is None:
+            return None
+        # `weights` names the weights, and so saves hashing them. Off because a name that outlives its
+        # contents gives stale blocks (journal/engine-adapters.md). Set it if they come from no local
+        # file, and change it with the weights. The gain was not measured.
+        name = self._options.get("weights")
+        if weights != FIRST:
+            # That name may also stand for hooks or experts, which stay as they were.
+            name = identity.digest([name, weights]) if name else weights
+        return _namespace(self._config, self.mem_pool_host, name, self._parts, **variations)
 
     def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:
         return [f"{key}/{suffix}".encode() for key in keys or () for suffix in self._suffixes[pool]]
@@ -264,11 +279,14 @@ def _earlier_pages(extra_info: Any) -> list[str]:
     return (extra_info and extra_info.prefix_keys) or []
 
 
-def _must_leave() -> bool:
+def _shared_weights() -> str | None:
     """It asks the process, because SGLang makes a new backend each time that one is attached."""
-    return sglang_plugin.process.has_left or any(
-        "model_path" in fields or "weight_version" in fields for _, fields in get_context().overrides_log()
-    )
+    process = sglang_plugin.process
+    if process.has_left:
+        return None
+    if process.updates:
+        return process.updates.shared
+    return None if sglang_updates.overrides() else FIRST
 
 
 def _loaded(path: str, revision: str | None = None, config: str = "config.json") -> str | None:
@@ -306,8 +324,6 @@ def _dtype(config: Any) -> str:
 def _namespace(config: Any, pool: Any, weights: str | None, parts: int, **variations: object) -> str | None:
     """`None` if the engine may have other weights than any that could be named."""
     model, lora, media = get_model(), get_lora(), get_mm()
-    if _must_leave():
-        return None
     if not weights and (
         model.load_format not in _FORMATS_FROM_THE_FOLDER
         or model.weight_cache_mode == "client"
@@ -323,7 +339,10 @@ def _namespace(config: Any, pool: Any, weights: str | None, parts: int, **variat
             "tensorkeel cannot tell what this model computes with --forward-hooks or --kt-weight-path. "
             'Name the weights, together with those, by the option "weights".'
         )
-    weights, adapters = weights or _loaded(model.model_path, model.revision), _adapters()
+    weights, adapters = (
+        weights or _loaded(sglang_plugin.process.model_path or model.model_path, model.revision),
+        _adapters(),
+    )
     scales = _loaded(model.quantization_param_path) if model.quantization_param_path else ""
     settings = _config_file(model)
     if weights is None or None in (scales, settings, *adapters.values()):

@@ -10,6 +10,7 @@ from sglang.srt.model_loader.weight_utils import maybe_add_mtp_safetensors
 
 import tensorkeel as tk
 from tensorkeel.engines.checkout import mirror, open_weights
+from tensorkeel.engines.provenance import noting
 from tensorkeel.engines.tensors import private_tensors
 
 
@@ -31,7 +32,7 @@ def _tensors(loader: Any, source: Any) -> Iterator[tuple[str, torch.Tensor]]:
             except RuntimeError as error:
                 why = str(error).replace(scratch, str(folder))
                 raise ValueError(f"tensorkeel cannot load safetensors of {weights.version}: {why}") from None
-        yield from private_tensors(weights, shards)
+        yield from noting(folder, private_tensors(weights, shards))
 
 
 def _files(loader: Any, source: Any, folder: str) -> list[str]:

@@ -6,6 +6,7 @@ from weakref import WeakSet
 
 import torch
 from vllm.distributed import get_tp_group
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -19,11 +20,13 @@ from tensorkeel.engines import ranks
 from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages, block_bytes
-from tensorkeel.engines.vllm import embeddings, layout, resets
+from tensorkeel.engines.provenance import FIRST
+from tensorkeel.engines.vllm import embeddings, layout, metrics, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
 from tensorkeel.engines.vllm.scheduler import NAMESPACE_PARAM, Scheduler
+from tensorkeel.engines.vllm.updates import RankWeights, Standing
 from tensorkeel.engines.vllm.worker import Worker
 
 # Only loggers under vLLM's name show in its log.
@@ -59,6 +62,13 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._loading: set[str] = set()
         self._aborted: dict[str, None] = {}
         """The latest requests that ended during a load of ours. Only that load's end may free their pages."""
+        self.standing = Standing()
+        self._shared: str | None = None
+        """The weights whose namespace is in use."""
+        self._reported: bool | None = None
+        self._begun: WeakSet[Any] = WeakSet()
+        """The requests that have had pages."""
+        self._rank_weights: RankWeights | None = None
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
         self._greeting: Greeting | None = None
@@ -89,24 +99,28 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         workers, saves = config.parallel_config.world_size, self._kv_transfer_config.is_kv_producer
         timeout = float(self._kv_transfer_config.kv_connector_extra_config.get("timeout", DEFAULT_TIMEOUT_S))
         self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
+        self._shared = FIRST
         resets.install()
         embeddings.install()
         if not self._groups:
             logger.warning("tensorkeel: %s, so this engine does not use the shared cache", self._obstacle())
-            self._scheduler.retire()
+            self._retire()
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
+        self._greet([metadata[rank] for rank in sorted(metadata)])
+
+    def _greet(self, greetings: list[Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
         # Under `MultiConnector` these may be another connector's greetings.
-        if namespaces := {str(it.namespace) for it in metadata.values() if isinstance(it, Greeting)}:
+        if namespaces := {str(it.namespace) for it in greetings if isinstance(it, Greeting)}:
             self._scheduler.namespace_digest = digest(sorted(namespaces))
-        if Greeting(None) in metadata.values():
+        if Greeting(None) in greetings:
             # One rank's weights decide the blocks of all.
             self._retire()
         elif self._announcer and self._groups:
             layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config, lightly=True)
             kind, _ = self._kv_cache_manager.kv_cache_event_metadata[self._groups.full]
-            self._announcer.start(layer, str(metadata[0, 0].namespace), kind)
+            self._announcer.start(layer, str(greetings[0].namespace), kind)
 
     def on_new_request(self, request: Any) -> None:
         self._aborted.pop(request.request_id, None)
@@ -122,6 +136,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         return tokens, bool(tokens)
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        self.standing.has_pages = True
+        self._begun.add(request)
         self._scheduler.allocated(request, blocks.get_block_ids(), num_external_tokens)
         (self.loaded.add if num_external_tokens else self.loaded.discard)(request)
         if num_external_tokens:
@@ -164,21 +180,56 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.holds_pages
 
     def reset_cache(self) -> bool:
-        """vLLM asks for this when its weights may change, and we could not tell what they then are."""
-        logger.warning("tensorkeel: the cache was reset, so this engine no longer uses the shared one")
-        self._retire()
+        """vLLM asks for this when its weights may change."""
+        self.leave_shared_cache()
         return True
 
     def leave_shared_cache(self) -> None:
-        """The weights are about to change."""
-        logger.warning("tensorkeel: the weights are updated, so this engine no longer uses the shared cache")
+        """The weights may change, so nothing is shared until `follow_weights` has found out what they are."""
+        self.standing.is_doubted = True
         self._retire()
+
+    def follow_weights(self, on_workers: Callable[..., list[Any]], reset_encoder: Callable[[], None]) -> None:
+        """Between two steps, moves to the namespace of the weights that all ranks have, or else to none."""
+        standing = self.standing
+        if not standing.is_doubted or standing.is_mixed or not self._groups:
+            return
+        if standing.hear(on_workers("name_weights")):
+            self._retire()
+            self._scheduler.exclude(self._begun)
+            if not standing.has_pages:
+                reset_encoder()  # A reset of the pages leaves the embeddings of pictures.
+            if not standing.shared:
+                why = "vLLM's cache has not been reset" if standing.weights else "they are unknown"
+                logger.warning("tensorkeel: the weights have changed, and nothing is shared while %s", why)
+        if standing.shared and not self._shared:
+            self._shared = standing.shared
+            greetings = on_workers("move_worker", self._shared)
+            self._scheduler.rejoin()
+            self._greet(greetings)
+
+    def get_kv_connector_stats(self) -> metrics.Stats | None:
+        # `MultiConnector` would look for our class by its name, and end if that is unknown.
+        is_known = type(self).__name__ in KVConnectorFactory._registry
+        if self.role != KVConnectorRole.SCHEDULER or not is_known or self._reported == bool(self._shared):
+            return None
+        self._reported = bool(self._shared)
+        return metrics.Stats({metrics.SHARING: int(self._reported)})
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> metrics.Stats:
+        return metrics.Stats(dict(data or {}))
+
+    @classmethod
+    def build_prom_metrics(cls, *arguments: Any) -> metrics.Metrics:
+        return metrics.Metrics(*arguments)
 
     def settle(self, on_workers: Callable[[list[Save]], list[Reports | None]]) -> None:
         """Lets go of every page. ``on_workers`` must call each one's `settle_worker`."""
         self._scheduler.settle(on_workers)
 
     def _retire(self) -> None:
+        self._shared = None
         self._scheduler.retire()
         if self._announcer:
             self._announcer.retire()
@@ -193,26 +244,23 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         views = layout.page_views(self._kv_cache_config, kv_caches)
         processor = layout.processor(config)
         weights = layout.weights(config)
-        namespace = layout.namespace(
-            config, self._kv_cache_config, views, rank, weights or "unknown", processor
-        )
+        self._namespace_for = layout.namespaces(config, self._kv_cache_config, views, rank, processor)
+        self._first_weights = weights or "unknown"
         check_block_bytes(block_bytes(views))
-        own = ranks.member(namespace)
-        members = [own] * config.parallel_config.tensor_parallel_size
-        if len(members) > 1:
-            torch.distributed.all_gather_object(members, own, group=get_tp_group().cpu_group)
-        part = ranks.part_of(own, members, max(block_bytes(views)))
+        self._part_bytes = max(block_bytes(views))
+        part, members = self._meet_ranks(self._first_weights)
         namespace = part.namespace
         if part.ranks == len(members) and layout.can_be_by_head(config, self._kv_cache_config, kv_caches):
             views = layout.page_views(self._kv_cache_config, kv_caches, by_head=True)
-            namespace = layout.namespace(
-                config, self._kv_cache_config, views, None, weights or "unknown", processor
-            )
+            # It is the same on all ranks, so a later meeting leaves it as it is.
+            self._namespace_for = layout.namespaces(config, self._kv_cache_config, views, None, processor)
+            namespace = self._namespace_for(self._first_weights)
         pages = Pages(views)
         layer = Layer.from_options(
             transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks, engine=members[0].name
         )
         if weights:
+            self._rank_weights = RankWeights(config)
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         else:
             logger.warning(
@@ -225,6 +273,28 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             layer, namespace, self._groups, pages, writes, lambda: layout.processor(config) == processor
         )
         self._greeting = Greeting(namespace if weights else None)
+
+    def name_weights(self) -> str | None:
+        """What this rank has now: `FIRST`, their identity, or `None` if they are unknown."""
+        name = self._rank_weights.current() if self._rank_weights else None
+        return name if name == FIRST else layout.with_draft(self._vllm_config, name)
+
+    def move_worker(self, weights: str) -> Greeting:
+        """All ranks move to the namespace of what `name_weights` gave on each."""
+        assert self._worker
+        part, _ = self._meet_ranks(self._first_weights if weights == FIRST else weights)
+        if self._greeting != Greeting(part.namespace):
+            logger.info("tensorkeel: sharing the KV cache in the namespace %s", part.namespace)
+            self._worker.move_to(part.namespace)
+        self._greeting = Greeting(part.namespace)
+        return self._greeting
+
+    def _meet_ranks(self, weights: str) -> tuple[ranks.Part, list[ranks.Member]]:
+        own = ranks.member(self._namespace_for(weights))
+        members = [own] * self._vllm_config.parallel_config.tensor_parallel_size
+        if len(members) > 1:
+            torch.distributed.all_gather_object(members, own, group=get_tp_group().cpu_group)
+        return ranks.part_of(own, members, self._part_bytes), members
 
     def get_handshake_metadata(self) -> Greeting | None:
         return self._greeting

@@ -43,6 +43,7 @@ class Announcer(EventPublisher):
         self._tokens: Tokens | None = None
         self._device = DeviceCopies(groups.full)
         self._was_cleared, self._ended = threading.Event(), threading.Event()
+        self._follower: threading.Thread | None = None
         # Keeps the order of our events among vLLM's own.
         self._lock = threading.Lock()
         name = config.publisher
@@ -59,8 +60,17 @@ class Announcer(EventPublisher):
         """Begins to follow the node. ``kind`` is vLLM's name for the group with full attention."""
         self._tokens = Tokens(layer, namespace, self._groups.block_tokens)
         announcements = Announcements(self._groups.block_tokens, self._groups.full, kind)
-        work = (layer, namespace, self._tokens, announcements)
-        threading.Thread(target=self._follow, args=work, name="tensorkeel-events", daemon=True).start()
+        self._ended, earlier = threading.Event(), self._follower
+        work = (layer, namespace, self._tokens, announcements, self._ended)
+
+        def follow() -> None:
+            # Namespaces have the same keys, so the last one's are withdrawn first.
+            if earlier:
+                earlier.join()
+            self._follow(*work)
+
+        self._follower = threading.Thread(target=follow, name="tensorkeel-events", daemon=True)
+        self._follower.start()
 
     def request_began(self, request: Any) -> None:
         if self._tokens:
@@ -71,7 +81,7 @@ class Announcer(EventPublisher):
             self._tokens.end(request)
 
     def retire(self) -> None:
-        """Withdraws all that the node holds, for good."""
+        """Withdraws all that the node holds, until the next `start`."""
         self._tokens = None
         self._ended.set()
 
@@ -92,7 +102,14 @@ class Announcer(EventPublisher):
             self._publisher.shutdown()
             self._publisher = EventPublisherFactory.create(None)
 
-    def _follow(self, layer: Layer, namespace: str, tokens: Tokens, announcements: Announcements) -> None:
+    def _follow(
+        self,
+        layer: Layer,
+        namespace: str,
+        tokens: Tokens,
+        announcements: Announcements,
+        ended: threading.Event,
+    ) -> None:
         watch: tk.Watch | None = None
 
         def apply(changes: Sequence[tuple[bytes, Tier | None]]) -> list[Any]:
@@ -107,7 +124,7 @@ class Announcer(EventPublisher):
             return events
 
         try:
-            while not self._ended.wait(_INTERVAL_S):
+            while not ended.wait(_INTERVAL_S):
                 watch = watch or layer.attempt(namespace, tk.Cache.watch)
                 changes = watch.changes(timeout=layer.timeout) if watch else []
                 changes = [change for change in changes if not is_checkpoint_key(change[0])]
@@ -125,7 +142,8 @@ class Announcer(EventPublisher):
                     self._send(events + stored + self._device.show(stored))
         except Exception:
             logger.exception("tensorkeel: routers will no longer hear what the node holds")
-        self.retire()
+            if self._tokens is tokens:
+                self.retire()
         with self._lock:
             self._send(apply([(key, None) for key in announcements.tiers]))
         layer.close()

@@ -1,5 +1,7 @@
 """Where a worker's pages lie, and the namespace that fits them."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import torch
@@ -80,8 +82,12 @@ def page_views(
 
 def weights(config: Any) -> str | None:
     """The identity of the weights that were loaded, or `None` if their files have changed meanwhile."""
-    own, draft = _own_weights(config), variations.draft_model(config)
-    if not (own and draft):
+    return with_draft(config, _own_weights(config))
+
+
+def with_draft(config: Any, own: str | None) -> str | None:
+    """The identity of the model's ``own`` weights together with those of its draft."""
+    if not (own and (draft := variations.draft_model(config))):
         return own
     drafts = identity.draft_since(stamps.before_load(draft), draft.model, draft.revision)
     return drafts and identity.digest([own, drafts])
@@ -111,15 +117,14 @@ def processor(config: Any) -> str | None:
     return identity.processor_at(model.model, model.revision) if model.multimodal_config else None
 
 
-def namespace(
+def namespaces(
     config: Any,
     cache_config: Any,
     views: list[list[torch.Tensor]],
     rank: int | None,
-    weights: str,
     processor: str | None,
-) -> str:
-    """The namespace of one worker. Ranks whose caches are the same, as with MLA, have the same one.
+) -> Callable[[str], str]:
+    """Gives one worker's namespace for some weights. Ranks with the same caches, as with MLA, share it.
 
     Without a ``rank`` it is that of whole blocks by head, for engines with any number of ranks.
     """
@@ -152,9 +157,9 @@ def namespace(
     }
     if rank is None:
         layout |= {"shapes": [view.shape[2:] for view in views[0]], "parallel": None}
-    return identity.namespace(
+    return partial(
+        identity.namespace,
         "vllm",
-        weights,
         dtype=model.dtype,
         block_tokens=specs[0].block_size,
         rank="any" if rank is None else f"{rank // replicas}of{parallel.world_size // replicas}",

@@ -13,6 +13,7 @@ from vllm.model_executor.model_loader.weight_utils import _natural_sort_key
 
 import tensorkeel as tk
 from tensorkeel.engines.checkout import indexed_shards, open_weights, tensor_entries
+from tensorkeel.engines.provenance import noting
 from tensorkeel.engines.tensors import detach_kept, private_tensors
 
 
@@ -36,7 +37,7 @@ class TensorkeelLoader(DefaultModelLoader):
             shards = sorted(_shards_of(weights, source, self._config_format), key=_natural_sort_key)
             shards = [shard for shard in shards if _is_used(weights, shard, source)] or shards
             is_skipped = partial(should_skip_weight, local_expert_ids=self.local_expert_ids)
-            for name, tensor in private_tensors(weights, shards, is_skipped):
+            for name, tensor in noting(source.model_or_path, private_tensors(weights, shards, is_skipped)):
                 yield source.prefix + name, tensor
 
 

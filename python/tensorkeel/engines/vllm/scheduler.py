@@ -6,10 +6,11 @@ on pages that are not there yet, and nothing that was computed from a failed loa
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
+from weakref import WeakSet
 
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
@@ -65,6 +66,8 @@ class Scheduler:
         self._orders = Orders()
         self._rounds = Rounds(timeout)
         self._retired = False
+        self._spanning: WeakSet[Any] = WeakSet()
+        """The requests that began under other weights."""
 
     @property
     def holds_pages(self) -> bool:
@@ -164,11 +167,19 @@ class Scheduler:
             saving.pages = []
 
     def retire(self) -> None:
-        """Neither loads nor saves from now on."""
+        """Neither loads nor saves until `rejoin`."""
         self._retired = True
         self._queued.clear()
         for request_id in list(self._stays):
             self._end(request_id)
+
+    def rejoin(self) -> None:
+        """Loads and saves again, for requests that have yet to get their pages."""
+        self._retired = False
+
+    def exclude(self, requests: Iterable[Any]) -> None:
+        """These neither load nor save, even after a preemption."""
+        self._spanning.update(requests)
 
     def is_from_another_namespace(self, request: Any) -> bool:
         """Whether its prefiller has said that it stores blocks where this engine does not look."""
@@ -182,8 +193,10 @@ class Scheduler:
         )
 
     def _may_share(self, request: Any) -> bool:
+        if self._retired or request in self._spanning:
+            return False
         # Keys know an adapter by its name and path, and vLLM may read other files from there at any time.
-        return not (self._retired or request.skip_reading_prefix_cache or request.lora_request)
+        return not (request.skip_reading_prefix_cache or request.lora_request)
 
     def _may_save(self, stay: _Stay) -> bool:
         # A rank that can save would wait for one that cannot.

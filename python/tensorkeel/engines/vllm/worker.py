@@ -28,6 +28,7 @@ logger = logging.getLogger("tensorkeel")
 
 @dataclass
 class _Stay:
+    finder: Finder
     context: Context
     held: Prefix = field(default_factory=Prefix)
     ended: Event = field(default_factory=Event)
@@ -67,10 +68,14 @@ class Worker:
         self._saved: SimpleQueue[Saved] = SimpleQueue()
         pages.follow(lambda: layer.arena)
 
+    def move_to(self, namespace: str) -> None:
+        """Has later finds use ``namespace``. Each stay keeps the one in which it began."""
+        self._finder = self._finder.within(namespace)
+
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
-            stay = _Stay(self._finder.context(find.session, self._writes))
+            stay = _Stay(self._finder, self._finder.context(find.session, self._writes))
             self._stays[find.ticket] = stay
             self._finders.submit(self._find, stay, find, stay.held).add_done_callback(_log_failure)
         for load in orders.loads:
@@ -131,7 +136,7 @@ class Worker:
         try:
             # vLLM reads the processor's files again for a request that has options of its own.
             stay.is_shared = not find.has_media or self._has_same_processor()
-            for offer in self._finder.find(stay.context, find, prefix, stay.ended) if stay.is_shared else ():
+            for offer in stay.finder.find(stay.context, find, prefix, stay.ended) if stay.is_shared else ():
                 answer(offer)
         finally:
             if offer is None:

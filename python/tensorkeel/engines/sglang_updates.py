@@ -1,0 +1,98 @@
+"""Has the shared cache follow the weights of one of SGLang's schedulers.
+
+An update ends the sharing. It begins again once all ranks have named the same known weights, and SGLang's own
+cache has been flushed and not used since.
+"""
+
+import logging
+from typing import Any
+
+from sglang.srt.constants import GPU_MEMORY_TYPE_WEIGHTS
+from sglang.srt.distributed.communication_op import control_request_all_gather_object
+from sglang.srt.runtime_context import get_context, get_model, get_observability, get_parallel
+
+from tensorkeel.engines.provenance import FIRST, Provenance
+
+logger = logging.getLogger("tensorkeel")
+
+
+class Updates:
+    """Make it once ``scheduler`` has loaded its weights. Only `shared` may be read by other threads."""
+
+    def __init__(self, scheduler: Any) -> None:
+        self._scheduler = scheduler
+        self._provenance = Provenance(self._model(), get_model().model_path)
+        self._agreed: str | None = FIRST
+        self._shared: str | None = FIRST
+        self._flushed_at: int | None = None
+        """The count of forward passes at the latest flush since the sharing ended."""
+        self._overrides = overrides()
+        self._gauge = None
+        if get_observability().enable_metrics:
+            # Only now, since it reads on its import where SGLang gathers the metrics of its processes.
+            from prometheus_client import Gauge
+
+            text = "1 if the engine's weights let it use the shared cache, and 0 if they are unknown."
+            self._gauge = Gauge("sglang:tensorkeel_sharing", text, multiprocess_mode="livemin")
+            self._gauge.set(1)
+
+    @property
+    def shared(self) -> str | None:
+        """`FIRST`, the identity of later weights, or `None` if nothing may be shared."""
+        return self._shared if overrides() == self._overrides else None
+
+    def begin(self) -> None:
+        """The weights are about to change."""
+        self._leave()
+        self._provenance.begin_update()
+
+    def note_loaded(self, model: Any) -> None:
+        """``model``, which may be a draft, has been loaded from a folder."""
+        if model is self._model():
+            self._provenance.end_update(model)
+
+    def end(self) -> None:
+        """Every rank calls this after a request that may have changed the weights, whatever became of it."""
+        answers = control_request_all_gather_object(self._current())
+        # Ranks that get the request apart, as a pipeline's stages do, cannot vouch for each other.
+        are_all = len(answers) == get_parallel().tp_size * get_parallel().pp_size
+        agreed = answers[0] if are_all and len(set(answers)) == 1 else None
+        if self._shared not in (None, agreed):
+            self._leave()
+        self._agreed, self._overrides = agreed, overrides()
+        if not agreed:
+            logger.warning(
+                "tensorkeel: the weights are unknown, so this engine does not use the shared cache"
+            )
+        if self._flushed_at == self._scheduler.forward_ct:
+            self._share(agreed)
+
+    def note_flush(self) -> None:
+        """SGLang's own cache is empty. That is also all that is seen of an update that bypasses SGLang."""
+        self._flushed_at = self._scheduler.forward_ct
+        if self._agreed and self._current() != self._agreed:
+            self._agreed = None
+        self._share(self._agreed)
+
+    def _current(self) -> str | None:
+        # Parameters that are offloaded may have no memory. `end` follows once they are back.
+        is_offloaded = GPU_MEMORY_TYPE_WEIGHTS in self._scheduler.weight_updater.offload_tags
+        return None if is_offloaded else self._provenance.current(self._model())
+
+    def _leave(self) -> None:
+        self._share(None)
+        self._agreed = self._flushed_at = None
+
+    def _share(self, weights: str | None) -> None:
+        self._shared = weights
+        if self._gauge:
+            self._gauge.set(bool(weights))
+
+    def _model(self) -> Any:
+        return self._scheduler.tp_worker.model_runner.model
+
+
+def overrides() -> int:
+    """How often SGLang has recorded other weights, by any path."""
+    log = get_context().overrides_log()
+    return sum("model_path" in fields or "weight_version" in fields for _, fields in log)
