@@ -30,6 +30,18 @@ That also closes a hole of the earlier fix, where a change in place followed by 
 SGLang's ranks are schedulers of their own. They compare their answers at the end of each update, where all are known to be in the same request. A flush is not such a place, so there a rank can only withdraw.
 Pipeline stages get the request at different times, and so never share again after an update.
 
+## The old version's blocks
+
+Least recent use is not enough. A full node moves idle sessions to other hosts rather than evict them, and lets blocks that were once read outlast new ones, in up to half of its memory.
+
+| option | why not |
+|---|---|
+| Drop the namespace | Other engines may still serve it, or go back to it |
+| Ask all nodes who serves it | At each step every host would ask every other |
+| **The engine tells its node, which waits for quiet and then counts the blocks as spares** | Chosen. A mistake costs misses, and only under pressure. A use undoes it |
+
+So a host judges only for itself, and the drives still go by age. The gain was not measured.
+
 **Tests.** `test_vllm_training.py` runs the guide's example, and compares its tokens with a fresh engine's. It and `test_sglang_updates.py` then try a bypass, a part of a model, old pages, and a request across the switch.
 
 **Left.** Updates by NCCL and by IPC, and sleeping with real offloading, need a GPU and were not run. In SGLang, a bypass that changes only some ranks leaves the others sharing.

@@ -151,6 +151,13 @@ class Cache(CacheHandle):
         """Limits what the namespace holds on each node. At its quota it evicts its own blocks."""
         self._native.set_quota(bytes_per_node, timeout).wait()
 
+    def leave(self, *, timeout: float | None = None) -> None:
+        """Says that this engine has moved on to other weights.
+
+        Unless somebody else here goes on using the namespace, this node then evicts its blocks first.
+        """
+        self._native.leave(timeout).wait()
+
     def drop(self, *, timeout: float | None = None) -> int:
         """Frees every session, pinned or not, and drops every put block. Returns the number of sessions."""
         return self._native.drop(timeout).wait()

@@ -141,6 +141,12 @@ impl Cache {
         answered!(self.client.call(Request::Session(request), Effect::Reads).await?, Response::Done => ())
     }
 
+    /// Says that this engine has moved on to other weights. Unless somebody else here uses the namespace in the next
+    /// ten seconds, this node then evicts its blocks first.
+    pub async fn leave(&self) -> Result<()> {
+        answered!(self.client.call(Request::Leave(self.namespace.clone()), Effect::Reads).await?, Response::Done => ())
+    }
+
     async fn fork_with(
         &self,
         parent: &str,

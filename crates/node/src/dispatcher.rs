@@ -103,6 +103,10 @@ impl Dispatcher {
             Request::DiskKeys(namespace, chunks) => {
                 Ok(Response::DiskKeys(Box::pin(self.store.disk_keys(&namespace, &chunks, deadline)).await))
             }
+            Request::Leave(namespace) => {
+                self.store.memory().note_left(namespace);
+                Ok(Response::Done)
+            }
             Request::Admin(request) => self.admin.serve(request),
             Request::Inspect(request) => {
                 Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await)))

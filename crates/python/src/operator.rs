@@ -102,6 +102,11 @@ impl Cache {
         Ok(Call::done(async move { cache.set_quota(bytes).await }))
     }
 
+    fn leave(&self, timeout: Timeout) -> PyResult<Call> {
+        let cache = self.within(timeout)?;
+        Ok(Call::done(async move { cache.leave().await }))
+    }
+
     fn drop(&self, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
         Ok(Call::new(async move { cache.drop_all().await }))

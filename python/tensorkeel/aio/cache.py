@@ -113,6 +113,10 @@ class Cache(CacheHandle):
         """See `tensorkeel.Cache.set_quota`."""
         await complete(self._native.set_quota(bytes_per_node, timeout))
 
+    async def leave(self, *, timeout: float | None = None) -> None:
+        """See `tensorkeel.Cache.leave`."""
+        await complete(self._native.leave(timeout))
+
     async def drop(self, *, timeout: float | None = None) -> int:
         """See `tensorkeel.Cache.drop`."""
         return await complete(self._native.drop(timeout))

@@ -101,6 +101,10 @@ class Layer:
             return self.attempt(namespace, call)
         return self._breakers[to_session].call(lambda: self.attempt(namespace, call))
 
+    def leave(self, namespace: str) -> None:
+        """The engine has moved on to other weights. It does not wait for the node."""
+        threading.Thread(target=self.attempt, args=(namespace, tk.Cache.leave), daemon=True).start()
+
     def note_shed(self) -> None:
         """The engine goes on without a call, or without a part of its answer."""
         self.shed_calls += 1

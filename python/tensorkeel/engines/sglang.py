@@ -201,7 +201,9 @@ class TensorkeelStorage(HiCacheStorage):
             if (weights := _shared_weights()) is None:
                 return None
             if weights != self._weights:
-                self._namespace, self._weights = self._namespace_of(weights), weights
+                left, self._namespace, self._weights = self._namespace, self._namespace_of(weights), weights
+                if left and left != self._namespace:
+                    self._layer.leave(left)
                 if self._namespace:
                     logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
                 else:

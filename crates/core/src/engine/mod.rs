@@ -141,6 +141,8 @@ pub enum Request {
     Verify(PinId, u64),
     /// The keys of up to [`MAX_DISK_KEYS_CHUNKS`] chunks that a watch has on disk. Answered by [`Response::DiskKeys`].
     DiskKeys(Namespace, Vec<ChunkId>),
+    /// Says that the engine has moved on from a namespace, which may then be evicted first. Answered by [`Response::Done`].
+    Leave(Namespace),
     /// One rank's share in what all ranks of an engine ask.
     Joint(Part, JointRequest),
     /// Answered as its search is, or else by [`Response::KnownRuns`].
@@ -164,6 +166,7 @@ impl Request {
                 | Self::Inspect(_)
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
+                | Self::Leave(_)
                 | Self::Weights(
                     WeightsRequest::Open(_)
                         | WeightsRequest::OpenUpcoming(_)

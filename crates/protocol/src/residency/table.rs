@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use tensorkeel_core::SessionId;
 use tensorkeel_core::engine::Tier;
+use tensorkeel_core::{Namespace, SessionId};
 
 use super::change_log::ChangeLog;
 
@@ -90,6 +90,8 @@ pub struct Entry<P, T> {
     /// Where it is filed, which may be under an earlier use.
     filed: Option<(Queue, u64)>,
     origin: Origin,
+    /// See [`Table::abandon`].
+    is_abandoned: bool,
     is_on_disk: bool,
     /// See [`Table::count_unbacked`].
     unbacked: u32,
@@ -174,6 +176,7 @@ impl<P: Payload, T> Table<P, T> {
             used: 0,
             filed: None,
             origin,
+            is_abandoned: false,
             is_on_disk: false,
             unbacked: 0,
             uses: 0,
@@ -268,6 +271,9 @@ impl<P: Payload, T> Table<P, T> {
                     (entry.origin, entry.uses) = (origin, entry.uses.saturating_add(1));
                 }),
             }
+            if self.get(id).is_abandoned {
+                self.edit(id, |entry| entry.is_abandoned = false);
+            }
         }
     }
 
@@ -300,6 +306,23 @@ impl<P: Payload, T> Table<P, T> {
         }
     }
 
+    /// The entries of `namespace` at these `positions`; `None` past the last.
+    pub fn entries_of(&self, namespace: &Namespace, positions: Range<usize>) -> Option<Vec<EntryId>> {
+        let is_ours = |entry: &Entry<P, T>| entry.session().is_some_and(|it| it.namespace == *namespace);
+        let entries = self.entries.get(positions.start..)?.iter().zip(positions);
+        Some(
+            entries
+                .filter(|(it, _)| it.as_ref().is_some_and(is_ours))
+                .map(|(_, at)| EntryId(at as u32))
+                .collect(),
+        )
+    }
+
+    /// The entry's engines have moved on to other weights. Until its next use it goes with the spares.
+    pub fn abandon(&mut self, id: EntryId) {
+        self.edit(id, |entry| entry.is_abandoned = true);
+    }
+
     /// Takes a reference away, and gives the entry if that was its last.
     pub(super) fn release(&mut self, id: EntryId, class: Class) -> Option<(T, Option<P>)> {
         if self.get(id).references() > 1 {
@@ -326,7 +349,7 @@ impl<P: Payload, T> Table<P, T> {
     }
 
     /// The number of the latest use of any entry.
-    pub(super) fn last_use(&self) -> u64 {
+    pub fn last_use(&self) -> u64 {
         self.last_use
     }
 
@@ -467,7 +490,8 @@ impl<P: Payload, T> Entry<P, T> {
         self.payload.as_ref().map_or(0, P::bytes)
     }
 
-    pub(super) fn last_use(&self) -> u64 {
+    /// The number of its latest use.
+    pub fn last_use(&self) -> u64 {
         self.used
     }
 
@@ -503,6 +527,7 @@ impl<P: Payload, T> Entry<P, T> {
         let is = |class: Class| self.references[class as usize] > 0;
         Some(match self.origin {
             _ if is(Class::Pinned) => return None,
+            _ if self.is_abandoned && !is(Class::Unwritten) => Queue::Spare,
             _ if is(Class::Unwritten) => Queue::Unwritten,
             _ if is(Class::Primary) && self.is_on_disk && self.unbacked == 0 => Queue::Backed,
             Origin::Named if is(Class::Primary) => Queue::Named,

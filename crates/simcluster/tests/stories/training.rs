@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tensorkeel_catalog::Backup;
 use tensorkeel_client::{Client, Error, Name, Source};
-use tensorkeel_simcluster::{Shape, Sim, story};
+use tensorkeel_simcluster::{Shape, Sim, key, story};
 
 const MODEL: &str = "org/policy";
 
@@ -162,4 +162,36 @@ fn versions_that_are_deleted_during_a_stop_neither_fail_it_nor_hold_it_up() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_namespace_that_its_engines_have_left_is_evicted_before_an_older_one_unless_it_is_still_used() {
+    async fn with(is_still_used: bool) -> Result<()> {
+        let sim = Sim::start(Shape::in_memory(1)).await;
+        let cache = |namespace| sim.client(0).cache(namespace);
+        let fill = async |namespace, session, blocks| {
+            let session = cache(namespace)?.open(session).await?;
+            for number in 0..blocks {
+                session.append(vec![(key(number), vec![number as u8; 128 << 10].into())]).await?;
+            }
+            anyhow::Ok(())
+        };
+        fill("other-model", "idle", 24).await?;
+        fill("step-1", "idle", 24).await?;
+
+        cache("step-1")?.leave().await?;
+        sim.rest(7).await;
+        fill(if is_still_used { "step-1" } else { "step-2" }, "busy", 1).await?;
+        sim.rest(7).await;
+        fill("step-2", "new", 24).await?;
+
+        let is_whole = async |namespace| anyhow::Ok(cache(namespace)?.read("idle").await?.len() == 24);
+        assert_eq!(
+            (is_whole("other-model").await?, is_whole("step-1").await?),
+            (!is_still_used, is_still_used)
+        );
+        Ok(())
+    }
+    story(async || with(false).await);
+    story(async || with(true).await);
 }

@@ -35,8 +35,9 @@ class Finder:
     def __init__(self, layer: Layer, namespace: str, groups: Groups, block_bytes: list[int]) -> None:
         self._layer, self._namespace, self._groups, self._block_bytes = layer, namespace, groups, block_bytes
 
-    def within(self, namespace: str) -> "Finder":
-        """The same for another namespace."""
+    def moved_to(self, namespace: str) -> "Finder":
+        """Leaves its namespace, and gives the finder for another."""
+        self._layer.leave(self._namespace)
         return Finder(self._layer, namespace, self._groups, self._block_bytes)
 
     def context(self, session: str | None, writes: bool) -> Context:

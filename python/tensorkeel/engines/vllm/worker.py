@@ -70,7 +70,7 @@ class Worker:
 
     def move_to(self, namespace: str) -> None:
         """Has later finds use ``namespace``. Each stay keeps the one in which it began."""
-        self._finder = self._finder.within(namespace)
+        self._finder = self._finder.moved_to(namespace)
 
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""

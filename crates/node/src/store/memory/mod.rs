@@ -2,6 +2,7 @@
 //!
 //! One that has to wait is woken when the arena frees or unpins memory, and never polls.
 
+mod abandoned;
 mod cached;
 mod content;
 mod quotas;
@@ -11,7 +12,7 @@ mod ticket;
 mod watch;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -50,6 +51,8 @@ pub struct Memory {
     entries: RefCell<HashMap<ChunkId, EntryId>>,
     keys: Rc<KeyIndex>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
+    /// The namespaces that an engine has just left.
+    left: RefCell<BTreeSet<Namespace>>,
     is_serving_waiters: Cell<bool>,
     released: Arc<Notify>,
     acted: Notify,
@@ -129,6 +132,7 @@ impl Memory {
             entries,
             keys,
             quotas,
+            left: RefCell::default(),
             is_serving_waiters,
             released,
             acted,
