@@ -14,6 +14,8 @@ use crate::{Booking, Urgency, Wire, sleep_until};
 
 /// Those that wait get one piece in so many between them, so that none is taken for dead.
 const TRICKLE: u32 = 32;
+/// On a very slow link, that share alone would let a stream time out.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// When a fetch began, by its receiver's wall clock. So every link puts two fetches in the same order.
 ///
@@ -43,7 +45,8 @@ pub(crate) fn pass(wire: &Mutex<Wire>, bytes: usize, began: Began) {
     wire.line.last_ticket += 1;
     let place = (began, wire.line.last_ticket);
     wire.line.waiting.insert(place, thread::current());
-    let overdue = Instant::now() + wire.time_of(bytes) * TRICKLE * wire.line.waiting.len() as u32;
+    let overdue =
+        Instant::now() + MAX_WAIT.min(wire.time_of(bytes) * TRICKLE * wire.line.waiting.len() as u32);
     let (end, was_first) = loop {
         let (now, is_first) = (Instant::now(), wire.line.waiting.keys().next() == Some(&place));
         let retry = match wire.book_in_line(now, bytes, began, is_first, overdue) {
