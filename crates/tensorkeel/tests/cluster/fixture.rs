@@ -173,5 +173,6 @@ pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> Resul
 
 fn contents(number: u32, len: usize) -> Vec<u8> {
     let words = (0..).map(|word: u64| (word << 32 | u64::from(number)).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    words.flat_map(u64::to_le_bytes).take(len).collect()
+    // Otherwise all low halves would be equal, and the blocks would be packed. Tests count on their full size.
+    words.map(|word| word ^ word >> 32).flat_map(u64::to_le_bytes).take(len).collect()
 }
