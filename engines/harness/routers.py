@@ -100,13 +100,19 @@ class Picker(Server):
     """``tensorkeel picker``. A busy machine must not make it give up on a lookup, hence the timeout."""
 
     def __init__(
-        self, nodes: dict[int, str], socket: Path, port: int, lookup_s: float = TIMEOUT_S / 3
+        self,
+        nodes: dict[int, str],
+        socket: Path,
+        port: int,
+        lookup_s: float = TIMEOUT_S / 3,
+        stay_home: bool = False,
     ) -> None:
         self._endpoints = tempfile.NamedTemporaryFile()  # noqa: SIM115
         self.list_engines(nodes)
         command = [
             *("tensorkeel", "picker", "--endpoints", self._endpoints.name, "--socket", socket),
             *("--listen", f"127.0.0.1:{port}", "--lookup-timeout", f"{int(lookup_s * 1000)}ms"),
+            *(["--stay-home"] if stay_home else []),
         ]
         super().__init__(command, port)
 

@@ -122,7 +122,7 @@ def agents(envoy, name, count=6):
 
 @pytest.mark.parametrize("mode", [patient, full_duplex, headers_only])
 def test_each_turn_goes_to_its_home_also_after_a_move(site, mode):
-    with site.gateway(mode) as (envoy, _):
+    with site.gateway(mode, stay_home=True) as (envoy, _):
         for source in range(2):
             session = f"{mode.__name__} {source}"
             tokens = site.begin(session, source)
@@ -157,7 +157,7 @@ def test_a_very_long_body_is_routed_too(site):
             assert envoy.generate(tokens, f"huge {host}", padding="x" * (12 << 20)).port == site.ports[host]
 
 
-def test_new_sessions_go_by_prefix_unless_that_engine_is_much_busier(site):
+def test_sessions_go_by_prefix_or_home_unless_that_engine_is_much_busier(site):
     def ports(envoy, start):
         replies = []
         for _ in range(4):
@@ -174,10 +174,31 @@ def test_new_sessions_go_by_prefix_unless_that_engine_is_much_busier(site):
             site.engines[site.ports.index(familiar)],
             {"model": "model", "prompt": [1], "stream": True},
         )
+        tokens = site.begin("crowded", site.ports.index(familiar))
+        assert envoy.generate(tokens, "crowded").port == familiar
         with busy.open("/v1/completions", body | {"n": 30, "max_tokens": 2000, "ignore_eos": True}):
             until(lambda: busy.metric("num_requests_running") + busy.metric("num_requests_waiting") == 30)
             threading.Event().wait(1)
             assert ports(envoy, system) == set(site.ports) - {familiar}
+            assert envoy.generate(tokens, "crowded")[1:] == (640, *set(site.ports) - {familiar})
+
+
+@pytest.mark.parametrize("mode", [patient, full_duplex, headers_only])
+def test_a_hint_brings_a_session_to_where_its_turn_will_go(site, mode):
+    cache, session = site.cache, f"hinted {mode.__name__}"
+    site.begin(session, 0)
+    cache.fork(session, session := f"{session} on a host without an engine", 1).append(
+        [b"key"], [bytes(1 << 20)]
+    )
+
+    def is_beside_an_engine():
+        nodes = cache.costs(session)["nodes"]
+        return any(cost["absent_bytes"] == 0 and node != "host-2" for node, cost in nodes.items())
+
+    with site.gateway(mode) as (envoy, _):
+        with envoy.open("/tensorkeel/hint", {"model": "model"}, {"X-Session-ID": session}) as response:
+            assert response.status == 202
+        until(is_beside_an_engine)
 
 
 @pytest.mark.parametrize("allowed", [[1], []])
@@ -205,7 +226,7 @@ def test_the_gateways_subset_is_obeyed(site, allowed):
 
 def test_a_drained_host_gets_nothing_and_its_sessions_go_on_from_their_caches(site):
     client, tokens = site.cluster.connect(2), site.begin("drained", 0)
-    with site.gateway(patient) as (envoy, _), agents(envoy, "draining") as next_turns:
+    with site.gateway(patient, stay_home=True) as (envoy, _), agents(envoy, "draining") as next_turns:
         before = next_turns()
         assert all(len(ports) == 1 for ports in before)
         assert set.union(*before) == set(site.ports)
@@ -241,14 +262,17 @@ def test_no_request_fails_while_the_picker_hangs_dies_and_returns(site):
         picker.stop()
         assert set.union(*next_turns()) == set(site.ports)
 
-        with running(site.picker(picker.port)) as (picker,):
+        with running(site.picker(picker.port, stay_home=True)) as (picker,):
             until(lambda: "looking up sessions" in picker.log and all(len(it) == 1 for it in next_turns()))
             assert envoy.generate(tokens, "kept")[1:] == (640, site.ports[1])
         next_turns(1)
 
 
 def test_turns_stay_with_their_engines_while_the_layer_hangs_and_is_dead(site):
-    with site.gateway(patient, lookup_s=0.1) as (envoy, picker), agents(envoy, "alone") as next_turns:
+    with (
+        site.gateway(patient, lookup_s=0.1, stay_home=True) as (envoy, picker),
+        agents(envoy, "alone") as next_turns,
+    ):
         before = next_turns()
         site.cluster.pause(2)
         assert next_turns() == before

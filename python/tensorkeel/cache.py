@@ -59,6 +59,18 @@ class Cache(CacheHandle):
         """
         return self._native.home(name, timeout).wait()
 
+    def costs(self, name: str, *, timeout: float | None = None) -> dict[str, Any]:
+        """What the session's next turn would have to fetch on each node, or `Miss`.
+
+        It has the session's ``home``, ``blocks`` and ``bytes``. Its ``nodes`` give ``absent_bytes`` and
+        ``remote_bytes`` for each node that has a part. Any other would fetch all ``bytes`` over its link.
+        """
+        return self._native.costs(name, timeout).wait()
+
+    def prepare(self, name: str, on: str, *, timeout: float | None = None) -> None:
+        """Has node ``on`` fetch the session as urgently as a turn would, since one is about to come."""
+        self._native.prepare(name, on, timeout).wait()
+
     def move(self, name: str, to: str, *, timeout: float | None = None) -> None:
         """Makes node ``to`` the session's home, and returns once it holds all of the session."""
         self._native.move_to(name, to, timeout).wait()

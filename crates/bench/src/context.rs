@@ -63,6 +63,13 @@ impl Context {
         &self.versions
     }
 
+    /// The key of the block at `position`, stored or owed.
+    pub(crate) fn key_at(&self, position: u32) -> KeySerial {
+        let runs = self.stored.iter().map(|extent| &extent.keys).chain(&self.owed);
+        let mut keys = runs.flat_map(|keys| keys.first.0..keys.first.0 + u64::from(keys.len));
+        KeySerial(keys.nth(position as usize).expect("it is within the context"))
+    }
+
     /// Owes `count` more blocks, under new keys.
     pub(crate) fn extend(&mut self, count: u32, contents: &Contents) {
         if count > 0 {

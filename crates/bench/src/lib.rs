@@ -12,6 +12,7 @@ mod keys;
 mod meter;
 mod order;
 mod pace;
+mod picking;
 mod ranks;
 mod record;
 mod replay;
@@ -33,6 +34,7 @@ use std::fs::File;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -67,8 +69,29 @@ pub struct Options {
     pub announce_stops: bool,
     /// What the engines say that a fetch is worth, such as [`FETCH_LIMIT`]. Without, nothing is shed.
     pub fetch_limit: Option<FetchLimit>,
+    /// Who chooses each turn's host.
+    pub routing: Routing,
     /// Shows progress on standard error, if that is a terminal.
     pub progress: bool,
+}
+
+/// Who chooses each turn's host.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Routing {
+    /// The trace.
+    #[default]
+    Trace,
+    /// The code of `tensorkeel picker`.
+    Picker {
+        /// It hears of each session's turn this long before that is due.
+        hint: Duration,
+    },
+}
+
+impl Routing {
+    fn hint(self) -> Duration {
+        if let Self::Picker { hint } = self { hint } else { Duration::ZERO }
+    }
 }
 
 /// A replay whose set-up is done.
@@ -155,11 +178,7 @@ impl Bench {
                 .map(|host| try_join_all((0..trace.header.ranks()).map(|_| connect(host)))),
         )
         .await?;
-        let replay = Replay::new(
-            Stage::new(trace, clients, threads, options.verify, options.fetch_limit)?,
-            cluster,
-            &options,
-        );
+        let replay = Replay::new(Stage::new(trace, clients, threads, &options)?, cluster, &options);
         let bench = Self { replay, options, turns_file, seconds };
         bench.replay.set_up(&progress).await?;
         Ok(bench)

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
 use tensorkeel_cluster::LocalCluster;
+use tensorkeel_picker::Request;
 use tokio::runtime::Handle;
 
 use crate::faults::Faults;
@@ -116,6 +117,10 @@ impl Replay {
             meter.totals(stage, cluster).await
         };
         let events = async {
+            let (replay, ahead) = (self.clone(), options.routing.hint());
+            if !ahead.is_zero() {
+                tokio::task::spawn_blocking(move || replay.hint(origin, ahead));
+            }
             let (replay, progress) = (self.clone(), progress.clone());
             let pacer = tokio::task::spawn_blocking(move || replay.pace(origin, &progress));
             pacer.await.expect("pacing does not panic");
@@ -139,6 +144,7 @@ impl Replay {
         let report = Report::new(Observed {
             header: &stage.trace.header,
             verify: options.verify,
+            routing: options.routing,
             turns: &turns,
             counts: &stage.recorder.counts,
             wrong_blocks: stage.checker.wrong_blocks(),
@@ -161,6 +167,22 @@ impl Replay {
                 shown = now;
                 progress.set_position(now.as_secs());
             }
+            !self.stage.is_aborted()
+        });
+    }
+
+    /// Tells the picker of each session's turn `ahead` of its time. Only a name lets it start a fetch.
+    fn hint(&self, origin: Instant, ahead: Duration) {
+        let turns = self.stage.trace.timed.iter().filter_map(|(t, op)| match op {
+            Op::Turn(turn) => Some((t.saturating_sub(ahead), turn.session)),
+            _ => None,
+        });
+        pace(origin, &Vec::from_iter(turns), |_, &session, _| {
+            let (stage, name) = (self.stage.clone(), self.stage.session_name(session));
+            self.runtime.spawn(async move {
+                let hint = Request { session: Some(name), is_hint: true, ..Request::default() };
+                stage.picking.as_ref().expect("hints are for the picker").pick(&stage, &hint).await;
+            });
             !self.stage.is_aborted()
         });
     }

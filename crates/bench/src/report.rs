@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::Routing;
 use crate::groups::Groups;
 use crate::meter::Usage;
 use crate::record::{Counts, Errors, Phases, TurnRecord};
@@ -30,6 +31,10 @@ pub struct Report {
     pub block_bytes: usize,
     /// How many ranks each engine had.
     pub ranks: u32,
+    /// Who chose the hosts: `trace` or `picker`.
+    pub router: &'static str,
+    /// How long before each turn the router heard of it.
+    pub hint_ms: u64,
     /// How much was compared.
     pub verify: Verify,
     /// How long the timed part took.
@@ -140,6 +145,7 @@ pub struct Waits {
 pub(crate) struct Observed<'a> {
     pub(crate) header: &'a Header,
     pub(crate) verify: Verify,
+    pub(crate) routing: Routing,
     pub(crate) half_time: Duration,
     pub(crate) elapsed: Duration,
     pub(crate) turns: &'a [TurnRecord],
@@ -162,6 +168,8 @@ impl Report {
             hosts: header.hosts,
             block_bytes: header.block_bytes,
             ranks: header.ranks(),
+            router: if observed.routing == Routing::Trace { "trace" } else { "picker" },
+            hint_ms: observed.routing.hint().as_millis() as u64,
             verify: observed.verify,
             seconds,
             waits: Waits::new(observed.turns, header, observed.half_time),

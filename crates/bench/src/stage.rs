@@ -4,18 +4,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tensorkeel_client::{Client, FetchLimit};
+use tensorkeel_client::Client;
 use tensorkeel_core::{Error, Name, Result};
 
-use crate::BenchError;
 use crate::contents::Contents;
+use crate::picking::Picking;
 use crate::ranks::Cache;
 use crate::record::Recorder;
 use crate::router::Router;
 use crate::threads::Threads;
 use crate::trace::{Host, SessionIndex, Trace};
-use crate::verify::{Checker, Verify};
+use crate::verify::Checker;
 use crate::visits::SharedBlocks;
+use crate::{BenchError, Options, Routing};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
@@ -27,6 +28,7 @@ pub(crate) struct Stage {
     pub(crate) threads: Threads,
     pub(crate) contents: Arc<Contents>,
     pub(crate) router: Router,
+    pub(crate) picking: Option<Picking>,
     pub(crate) checker: Checker,
     pub(crate) recorder: Recorder,
     /// Why the replay cannot go on.
@@ -54,8 +56,7 @@ impl Stage {
         trace: Trace,
         clients: Vec<Vec<Client>>,
         threads: Threads,
-        verify: Verify,
-        fetch_limit: Option<FetchLimit>,
+        &Options { verify, fetch_limit, routing, .. }: &Options,
     ) -> Result<Self, BenchError> {
         let engine = |ranks: Vec<Client>| {
             let (client, cache) = (ranks[0].clone(), Cache::new(&ranks)?.with_fetch_limit(fetch_limit));
@@ -66,6 +67,7 @@ impl Stage {
             engines: clients.into_iter().map(engine).collect::<Result<_>>()?,
             checker: Checker::new(contents.clone(), verify).map_err(std::io::Error::other)?,
             router: Router::new(trace.header.hosts),
+            picking: (routing != Routing::Trace).then(|| Picking::new(trace.header.hosts)),
             recorder: Recorder::new(trace.header.hosts),
             failure: Mutex::default(),
             threads,

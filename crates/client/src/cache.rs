@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::{
     FetchLimit, Fork, JointRequest, MAX_CALL_BLOCKS, Opening, Part, Request, Response, SessionRequest,
+    TurnCosts,
 };
 use tensorkeel_core::{Error, Name, Namespace, Result, SessionId, Version};
 
@@ -145,6 +146,22 @@ impl Cache {
     /// ten seconds, this node then evicts its blocks first.
     pub async fn leave(&self) -> Result<()> {
         answered!(self.client.call(Request::Leave(self.namespace.clone()), Effect::Reads).await?, Response::Done => ())
+    }
+
+    /// What the session's next turn would have to fetch on each node. It is a miss if there is no such session.
+    ///
+    /// A node that has not answered after a quarter of the timeout is taken to have all if it is the home, and else nothing.
+    pub async fn costs(&self, name: &str) -> Result<TurnCosts> {
+        let request = Request::Session(SessionRequest::Costs(self.session_id(name)?));
+        answered!(self.client.call(request, Effect::Reads).await?, Response::Costs(costs) => *costs)
+    }
+
+    /// Tells `node` that a turn of the session is about to come, and returns once that node has all of it in memory.
+    ///
+    /// Unlike a prefetch, it is as urgent as a turn. It neither moves the session nor evicts another's only copy.
+    pub async fn prepare(&self, name: &str, node: &str) -> Result<()> {
+        let request = SessionRequest::Prepare(self.session_id(name)?, Name::new(node)?);
+        answered!(self.client.call(Request::Session(request), Effect::Reads).await?, Response::Done => ())
     }
 
     async fn fork_with(

@@ -57,7 +57,7 @@ pub use session::{Committed, Position, Provisional, Session};
 pub use stream::Stream;
 pub use tensorkeel_core::engine::{
     ClusterMap, FetchLimit, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout,
-    SessionInfo, Tier,
+    SessionInfo, Tier, TurnCost, TurnCosts,
 };
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::weights::publish::Writer;

@@ -97,6 +97,12 @@ impl Turns {
             SessionRequest::Prefetch { session, to } => {
                 self.moves.prefetch(session, &to, deadline).await.map(done)
             }
+            SessionRequest::Costs(session) => {
+                Box::pin(self.moves.costs(&session, deadline)).await.map(|it| Response::Costs(it.into()))
+            }
+            SessionRequest::Prepare(session, on) => {
+                self.moves.prepare(session, &on, deadline).await.map(done)
+            }
             SessionRequest::IsDown(slot) => Ok(Response::IsDown(self.directory.is_down(slot))),
             SessionRequest::ResolveStale(name, query, limit) => {
                 let session = SessionId { name, namespace: query.namespace.clone() };

@@ -15,7 +15,8 @@ use tokio::time::sleep;
 use crate::pool::Pool;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-const SCRAPE_INTERVAL: Duration = Duration::from_millis(250);
+/// How often each engine is asked for its load.
+pub const SCRAPE_INTERVAL: Duration = Duration::from_millis(250);
 /// An engine that takes longer counts as down, and its sessions go elsewhere.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The rest of a longer page is not read.
@@ -131,8 +132,10 @@ fn load_in(metrics: &str) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use tensorkeel_client::TurnCosts;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
+    use tokio::time::Instant;
 
     use super::*;
     use crate::request::Request;
@@ -160,12 +163,13 @@ vllm:num_requests_waiting_by_reason{reason="capacity"} 4
     async fn a_hung_engine_is_left_out_although_the_file_keeps_changing() -> io::Result<()> {
         let engines = [TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?];
         let (hung, other) = (engines[0].local_addr()?, engines[1].local_addr()?);
-        let (file, pool) = (tempfile::NamedTempFile::new()?, Arc::new(Mutex::new(Pool::new())));
+        let (file, pool) = (tempfile::NamedTempFile::new()?, Arc::new(Mutex::new(Pool::new(true))));
         let list = |step| std::fs::write(&file, format!("{hung} home\n{other} host-{step}\n"));
         list(0)?;
         let changes = async {
             for step in 1..300 {
-                if pool.lock().pick(&Request::default(), &[Name::new("home").unwrap()])[0] != hung {
+                let costs = TurnCosts { home: Name::new("home").ok(), blocks: 0, bytes: 0, nodes: [].into() };
+                if pool.lock().pick(Instant::now(), &Request::default(), &[costs]).engines[0] != hung {
                     return Ok(());
                 }
                 list(step)?;
@@ -197,7 +201,7 @@ vllm:num_requests_waiting_by_reason{reason="capacity"} 4
         };
 
         tokio::select! {
-            never = follow(file.path(), Arc::new(Mutex::new(Pool::new())))? => never,
+            never = follow(file.path(), Arc::new(Mutex::new(Pool::new(true))))? => never,
             outcome = flood => outcome,
         }
     }

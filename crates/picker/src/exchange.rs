@@ -10,7 +10,7 @@ use std::sync::Arc;
 use prost_types::value::Kind;
 use prost_types::{Struct, Value};
 
-use crate::Picker;
+use crate::Service;
 use crate::ext_proc::{
     Answer, BodyMutation, BodySendMode, CommonResponse, Empty, HeaderMutation, HeaderValue,
     HeaderValueOption, HttpBody, HttpHeaders, HttpStatus, ImmediateResponse, Metadata,
@@ -20,13 +20,15 @@ use crate::ext_proc::{
 use crate::request::Request;
 
 const SESSION_HEADER: &str = "x-session-id";
+/// No engine has this path, so a hint that passes a dead picker costs nothing.
+const HINT_PATH: &str = "/tensorkeel/hint";
 const DESTINATION: (&str, &str) = ("envoy.lb", "x-gateway-destination-endpoint");
 const SUBSET: (&str, &str) = ("envoy.lb.subset_hint", "x-gateway-destination-endpoint-subset");
 /// A longer body is routed by its headers alone.
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
 
 pub(crate) struct Exchange {
-    picker: Arc<Picker>,
+    service: Arc<Service>,
     modes: ProtocolConfiguration,
     /// Until it has been routed.
     request: Option<Request>,
@@ -35,9 +37,9 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub(crate) fn new(picker: Arc<Picker>) -> Self {
+    pub(crate) fn new(service: Arc<Service>) -> Self {
         let (modes, request, held, held_bytes) = Default::default();
-        Self { picker, modes, request, held, held_bytes }
+        Self { service, modes, request, held, held_bytes }
     }
 
     pub(crate) async fn answer(&mut self, message: ProcessingRequest) -> Vec<ProcessingResponse> {
@@ -49,7 +51,9 @@ impl Exchange {
             None => return Vec::new(),
             Some(Part::RequestHeaders(headers)) => {
                 let subset = message.metadata_context.and_then(subset_in);
-                self.request = Some(Request { session: session_in(&headers), subset, ..Request::default() });
+                let is_hint = header(&headers, ":path") == Some(HINT_PATH.as_bytes());
+                self.request =
+                    Some(Request { session: session_in(&headers), subset, is_hint, ..Request::default() });
                 match mode {
                     FullDuplexStreamed if !headers.end_of_stream => return Vec::new(),
                     Buffered | BufferedPartial if !headers.end_of_stream => Answer::RequestHeaders(go_on),
@@ -87,7 +91,7 @@ impl Exchange {
         self.route(Answer::RequestHeaders, &body, Vec::from_iter(parts.chain(trailers))).await
     }
 
-    /// Names the destination in an answer of that `kind`, which `rest` follows. Or else it refuses the request.
+    /// Names the destination in an answer of that `kind`, which `rest` follows. Or else it answers the request itself.
     async fn route(
         &mut self,
         kind: fn(PartResponse) -> Answer,
@@ -96,9 +100,10 @@ impl Exchange {
     ) -> Vec<ProcessingResponse> {
         let mut request = self.request.take().unwrap_or_default();
         request.read_body(body);
-        let picked = self.picker.pick(&request).await;
-        if picked.is_empty() {
-            let (status, body) = (Some(HttpStatus { code: 503 }), "no endpoint is eligible\n".into());
+        let picked = self.service.picker.pick(&request, &self.service.homes.caches()).await;
+        if picked.is_empty() || request.is_hint {
+            let (code, text) = if picked.is_empty() { (503, "no endpoint is eligible\n") } else { (202, "") };
+            let (status, body) = (Some(HttpStatus { code }), text.into());
             return vec![plain(Answer::Immediate(ImmediateResponse { status, body }))];
         }
         let (namespace, key) = DESTINATION;
@@ -118,10 +123,13 @@ impl Exchange {
     }
 }
 
+fn header<'a>(headers: &'a HttpHeaders, name: &str) -> Option<&'a [u8]> {
+    Some(&headers.headers.as_ref()?.headers.iter().find(|header| header.key == name)?.raw_value)
+}
+
 fn session_in(headers: &HttpHeaders) -> Option<String> {
-    let header = headers.headers.as_ref()?.headers.iter().find(|header| header.key == SESSION_HEADER)?;
     // vLLM reads headers as Latin-1.
-    Some(String::from_iter(header.raw_value.iter().copied().map(char::from)))
+    Some(String::from_iter(header(headers, SESSION_HEADER)?.iter().copied().map(char::from)))
         .filter(|session| !session.is_empty())
 }
 

@@ -1,4 +1,4 @@
-//! Asks the layer where sessions live and which nodes are being drained. While it is down, nobody waits for it.
+//! Follows the namespaces that have sessions, and which nodes are being drained. While it is down, nobody waits for it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -8,9 +8,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
-use tensorkeel_client::{Cache, Client, ClusterMap, Name, Result};
+use tensorkeel_client::{Cache, Client, ClusterMap, Result};
 use tokio::time::sleep;
 use wildmatch::WildMatch;
 
@@ -41,10 +40,9 @@ impl Homes {
         Self { socket, pattern, lookup_timeout: config.lookup_timeout, client, is_up, caches }
     }
 
-    /// The homes of the sessions of that name, as far as the layer says in time.
-    pub(crate) async fn of(&self, session: &str) -> Vec<Name> {
-        let caches = if self.is_up.load(Relaxed) { self.caches.lock().clone() } else { Vec::new() };
-        join_all(caches.iter().map(|cache| cache.home(session))).await.into_iter().flatten().collect()
+    /// Where sessions are looked up now.
+    pub(crate) fn caches(&self) -> Vec<Cache> {
+        if self.is_up.load(Relaxed) { self.caches.lock().clone() } else { Vec::new() }
     }
 
     /// It never ends.

@@ -4,28 +4,34 @@
 //! no proxy. All that it knows is a hint, so it keeps nothing on disk, several can run side by side, and it goes on
 //! picking while the layer is down.
 //!
-//! `pool` decides. `homes` asks the layer, `engines` asks the engines, and `exchange` speaks with Envoy.
+//! `pool` decides, for `picker`. `homes` follows the layer, `engines` asks the engines, and `exchange` speaks with Envoy.
 
+mod conversations;
 mod engines;
 mod exchange;
 mod ext_proc;
 mod homes;
+mod picker;
 mod pool;
 mod request;
 mod server;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
+pub use crate::engines::SCRAPE_INTERVAL;
 use crate::homes::Homes;
-use crate::pool::Pool;
-use crate::request::Request;
+pub use crate::picker::Picker;
+pub use crate::request::Request;
+
+/// How long a request waits by default to hear where its session is.
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How a picker is set up.
 #[derive(Debug, Clone)]
@@ -38,40 +44,30 @@ pub struct Config {
     pub socket: PathBuf,
     /// The namespaces in which sessions are looked up, with `*` for any text.
     pub namespace: String,
-    /// How long a request waits for the layer to name its session's home.
+    /// How long a request waits to hear where its session is.
     pub lookup_timeout: Duration,
+    /// Load never moves a conversation.
+    pub stay_home: bool,
 }
 
-struct Picker {
-    pool: Arc<Mutex<Pool>>,
+/// What all of Envoy's streams share.
+struct Service {
+    picker: Picker,
     homes: Homes,
 }
 
 /// Serves for ever, unless it cannot start.
 pub async fn run(config: Config) -> io::Result<()> {
-    let pool = Arc::new(Mutex::new(Pool::new()));
-    let engines = engines::follow(&config.endpoints, pool.clone())?;
+    let picker = Picker::new(&BTreeMap::new(), config.stay_home);
+    let engines = engines::follow(&config.endpoints, picker.pool.clone())?;
     let listener = TcpListener::bind(config.listen).await;
     let listener =
         listener.map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", config.listen)))?;
     tracing::info!(address = %listener.local_addr()?, "picking endpoints");
-    let picker = Arc::new(Picker { pool, homes: Homes::new(&config) });
+    let service = Arc::new(Service { picker, homes: Homes::new(&config) });
     tokio::select! {
         never = engines => never,
-        never = picker.homes.follow(&picker.pool) => never,
-        outcome = server::serve(listener, picker.clone()) => outcome.map_err(io::Error::other),
-    }
-}
-
-impl Picker {
-    /// The engines to try, the best first.
-    async fn pick(&self, request: &Request) -> Vec<SocketAddr> {
-        let homes = match &request.session {
-            Some(session) => self.homes.of(session).await,
-            None => Vec::new(),
-        };
-        let picked = self.pool.lock().pick(request, &homes);
-        tracing::debug!(session = request.session, ?homes, ?picked);
-        picked
+        never = service.homes.follow(&service.picker.pool) => never,
+        outcome = server::serve(listener, service.clone()) => outcome.map_err(io::Error::other),
     }
 }

@@ -1,42 +1,71 @@
 //! The engines, and which of them gets a request. It does no I/O.
 //!
-//! Engines that are down or being drained are left out while there are others. Among the rest a turn goes to its
-//! session's home, or else to where its last turn went. Anything else goes by load and prefix.
+//! Engines that are down or being drained are left out while there are others. Each of the rest costs its load, what its
+//! node would have to fetch, and a fixed price if the conversation would move. So an uneven load moves the small
+//! conversations, and those that are only on disk.
+//!
+//! Loads count in mean loads and sizes in mean contexts, so no weight depends on the model or the hardware.
+//! `journal/routing-by-cost.md` has the measurements behind them.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use lru::LruCache;
-use tensorkeel_client::Name;
-use twox_hash::XxHash3_64;
+use tensorkeel_client::{Name, TurnCosts};
+use tokio::time::Instant;
 
-use crate::homes::MAX_NAMESPACES;
+use crate::conversations::{Conversations, LastTurn};
 use crate::request::Request;
 
 /// The first choice, and those to which Envoy may turn if it cannot connect.
 const MAX_PICKED: usize = 3;
-const REMEMBERED_SESSIONS: NonZeroUsize = NonZeroUsize::new(1 << 18).unwrap();
 /// For each engine. They stand for a few hundred long prompts.
 const REMEMBERED_PREFIXES: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
-/// Having had all of a prompt makes up for so many more requests, and for this share of the mean load.
-const PREFIX_REQUESTS: f64 = 2.5;
-const PREFIX_SHARE: f64 = 0.25;
+/// Fetching a mean context is as bad as this much more load.
+const FETCH_COST: f64 = 0.5;
+/// So is any move, since it leaves the engine's own copy behind.
+const MOVE_COST: f64 = 0.3;
+/// What an engine has been sent fades from its load with this time constant.
+const WORK_MEMORY: Duration = Duration::from_secs(2);
+/// These are added to the mean loads, so that a few requests are no imbalance in an idle pool.
+const SLACK_CONTEXTS: f64 = 4.0;
+const SLACK_REQUESTS: f64 = 10.0;
+/// A turn goes where its hint went, if it comes within this time.
+const HINT_LIFETIME: Duration = Duration::from_secs(2);
+/// A mean size is that of about so many of the latest requests.
+const MEAN_REQUESTS: f64 = 256.0;
 
 pub(crate) struct Pool {
+    stay_home: bool,
     engines: BTreeMap<SocketAddr, Engine>,
     draining: BTreeSet<Name>,
-    /// By the hashes of their names.
-    sessions: LruCache<u64, LastTurn>,
+    conversations: Conversations,
+    /// The fetches that picks have started on each node, with their remote bytes, by session.
+    fetching: BTreeMap<Name, BTreeMap<String, u64>>,
+    session_bytes: Mean,
+    prompt_bytes: Mean,
+    last_pick: Option<Instant>,
     picks: u64,
 }
 
-#[derive(Clone, Copy)]
-struct LastTurn {
-    engine: SocketAddr,
-    /// The hashes of the session's homes, as of the last time that none seemed to be missing.
-    homes: [u32; MAX_NAMESPACES],
-    home_count: u8,
+pub(crate) struct Pick {
+    /// The best first. There are none only if the request's subset has none.
+    pub(crate) engines: Vec<SocketAddr>,
+    pub(crate) fetch: Option<Fetch>,
+}
+
+/// A fetch to start. Call [`Pool::fetched`] when it has ended, however it did.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Fetch {
+    /// A position among the costs that were given.
+    pub(crate) namespace: usize,
+    pub(crate) session: String,
+    pub(crate) node: Name,
 }
 
 struct Engine {
@@ -47,14 +76,31 @@ struct Engine {
     /// How many it has been sent in all, and how many of those that report may include.
     sent: u64,
     sent_before_report: u64,
+    /// The sizes of the contexts that it has lately been sent. Engines report only how many they have.
+    work: f64,
     last_pick: u64,
     prefixes: LruCache<u64, ()>,
 }
 
+#[derive(Default)]
+struct Mean {
+    value: f64,
+    samples: f64,
+}
+
 impl Pool {
-    pub(crate) fn new() -> Self {
-        let sessions = LruCache::new(REMEMBERED_SESSIONS);
-        Self { engines: BTreeMap::new(), draining: BTreeSet::new(), sessions, picks: 0 }
+    pub(crate) fn new(stay_home: bool) -> Self {
+        Self {
+            stay_home,
+            engines: BTreeMap::new(),
+            draining: BTreeSet::new(),
+            conversations: Conversations::new(),
+            fetching: BTreeMap::new(),
+            session_bytes: Mean::default(),
+            prompt_bytes: Mean::default(),
+            last_pick: None,
+            picks: 0,
+        }
     }
 
     /// Replaces the engines, each with the node beside it.
@@ -86,59 +132,142 @@ impl Pool {
         }
     }
 
-    /// The engines to try for `request`, the best first. There are none only if its subset has none.
-    pub(crate) fn pick(&mut self, request: &Request, homes: &[Name]) -> Vec<SocketAddr> {
-        let session = request.session.as_ref().map(|name| XxHash3_64::oneshot(name.as_bytes()));
-        let last = session.and_then(|session| self.sessions.peek(&session).copied());
-        let previous = last.map(|last| last.engine);
-        // Of several namespaces only one is in use, and a move is most likely that one's. A further home is no move.
-        let before = last.filter(|last| homes.len() <= last.home_count.into());
-        let is_news =
-            |node: &Name| homes.contains(node) && before.is_some_and(|it| !it.homes.contains(&hash(node)));
+    /// Routes `request`. The layer has `found` sessions of its name in so many namespaces.
+    pub(crate) fn pick(&mut self, now: Instant, request: &Request, found: &[TurnCosts]) -> Pick {
+        self.fade(now);
+        let last = self.conversations.last_turn(request);
+        let homes = last.map(|it| it.homes).unwrap_or_default();
+        let last_node = last.and_then(|it| self.engines.get(&it.engine)).map(|it| &it.node);
+        let namespace = homes.choose(found, last_node);
+        let costs = namespace.map(|at| &found[at]);
+        let prompt_size = request.prefixes.last().map(|(bytes, _)| self.prompt_bytes.add(*bytes as f64));
+        let session_size = costs.map(|it| self.session_bytes.add(it.bytes as f64));
+        let size = session_size.or(prompt_size).or(last.map(|it| it.size));
+        let hinted = last.and_then(|it| it.hinted).filter(|at| now.duration_since(*at) < HINT_LIFETIME);
+
+        let engines =
+            self.rank(request, last.map(|it| LastTurn { hinted, ..it }), costs, size.unwrap_or(1.0));
+        // A hint of which nothing is known would only bind its turn to a blind choice.
+        let Some(&first) = engines.first().filter(|_| size.is_some() || !request.is_hint) else {
+            return Pick { engines, fetch: None };
+        };
+        let (engine, size) = (self.engines.get_mut(&first).expect("it was ranked"), size.unwrap_or(1.0));
+        let counted = hinted.filter(|_| last.is_some_and(|it| it.engine == first));
+        engine.work += if counted.is_some() { 0.0 } else { size };
+        if !request.is_hint {
+            self.picks += 1;
+            engine.take(request, self.picks);
+        }
+        let (node, hinted) = (engine.node.clone(), request.is_hint.then(|| counted.unwrap_or(now)));
+        self.conversations
+            .remember(request, LastTurn { engine: first, size, hinted, homes: homes.after(found) });
+        let fetch = namespace.zip(request.session.clone()).map(|(namespace, session)| Fetch {
+            namespace,
+            session,
+            node,
+        });
+        Pick { engines, fetch: fetch.filter(|fetch| self.begin(fetch, &found[fetch.namespace])) }
+    }
+
+    pub(crate) fn fetched(&mut self, Fetch { node, session, .. }: &Fetch) {
+        let fetches = self.fetching.get_mut(node).expect("a fetch ends once");
+        fetches.remove(session);
+        if fetches.is_empty() {
+            self.fetching.remove(node);
+        }
+    }
+
+    /// Returns whether `fetch` is needed, and not under way already.
+    fn begin(&mut self, Fetch { node, session, .. }: &Fetch, costs: &TurnCosts) -> bool {
+        let cost = costs.on(node);
+        cost.absent_bytes > 0
+            && self
+                .fetching
+                .entry(node.clone())
+                .or_default()
+                .insert(session.clone(), cost.remote_bytes)
+                .is_none()
+    }
+
+    fn rank(
+        &self,
+        request: &Request,
+        last: Option<LastTurn>,
+        costs: Option<&TurnCosts>,
+        size: f64,
+    ) -> Vec<SocketAddr> {
         let allowed = |address| request.subset.as_ref().is_none_or(|subset| subset.contains(address));
         let engines = Vec::from_iter(self.engines.iter().filter(|(address, _)| allowed(address)));
-        let mean_load = engines.iter().map(|(_, engine)| engine.load()).sum::<f64>() / engines.len() as f64;
-        let prefix_worth = PREFIX_REQUESTS + PREFIX_SHARE * mean_load;
-        let mut ranked = Vec::from_iter(engines.into_iter().map(|(address, engine)| {
-            let is_draining = self.draining.contains(&engine.node);
-            let place = (!homes.contains(&engine.node), !is_news(&engine.node), previous != Some(*address));
-            let standing = (engine.is_down, is_draining, place);
-            let cost = engine.load() - prefix_worth * engine.matched_share(&request.prefixes);
-            (standing, cost, engine.last_pick, *address)
+        let mean =
+            |of: fn(&Engine) -> f64| engines.iter().map(|(_, it)| of(it)).sum::<f64>() / engines.len() as f64;
+        let (requests, work) = (mean(Engine::requests) + SLACK_REQUESTS, mean(|it| it.work) + SLACK_CONTEXTS);
+        let home = costs.and_then(|it| it.home.as_ref()).filter(|home| self.nodes().any(|it| it == *home));
+        // The layer may have moved the session since its last turn.
+        let is_beside_home = |engine: &Engine| home.is_none_or(|home| *home == engine.node);
+        let previous = last.map(|it| it.engine).filter(|it| self.engines.get(it).is_some_and(is_beside_home));
+
+        let mut ranked = Vec::from_iter(engines.iter().map(|&(&address, engine)| {
+            let stays = previous.map_or(home == Some(&engine.node), |previous| previous == address);
+            let fetched_share = match costs {
+                Some(costs) => self.awaited_bytes(request, costs, &engine.node) / costs.bytes.max(1) as f64,
+                None if stays => 0.0,
+                None => 1.0 - engine.matched_share(&request.prefixes),
+            };
+            let load = engine.requests() / requests + engine.work / work;
+            let cost = load + FETCH_COST * size * fetched_share + if stays { 0.0 } else { MOVE_COST };
+            let is_hinted = last.is_some_and(|it| it.hinted.is_some() && it.engine == address);
+            let is_bound = if self.stay_home { stays } else { is_hinted };
+            (
+                (engine.is_down, self.draining.contains(&engine.node), !is_bound),
+                cost,
+                engine.last_pick,
+                address,
+            )
         }));
         ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)).then(a.2.cmp(&b.2)));
-        let picked = Vec::from_iter(ranked.into_iter().take(MAX_PICKED).map(|(.., address)| address));
-        if let Some(first) = picked.first() {
-            self.picks += 1;
-            self.engines.get_mut(first).expect("it was ranked").take(request, self.picks);
-            session.inspect(|session| _ = self.sessions.put(*session, LastTurn::after(last, *first, homes)));
-        }
-        picked
+        ranked.into_iter().take(MAX_PICKED).map(|(.., address)| address).collect()
+    }
+
+    /// What the link of `node` would carry before the turn could begin. Other fetches are half done on average.
+    fn awaited_bytes(&self, request: &Request, costs: &TurnCosts, node: &Name) -> f64 {
+        let (own, fetches) = (costs.on(node).remote_bytes, self.fetching.get(node).into_iter().flatten());
+        let others = fetches.filter(|(session, _)| request.session.as_ref() != Some(session));
+        // A short fetch does not wait for the end of a long one.
+        (own + others.map(|(_, bytes)| own.min(bytes / 2)).sum::<u64>()) as f64
+    }
+
+    fn fade(&mut self, now: Instant) {
+        let elapsed = now.duration_since(self.last_pick.replace(now).unwrap_or(now));
+        let kept = (-elapsed.div_duration_f64(WORK_MEMORY)).exp();
+        self.engines.values_mut().for_each(|engine| engine.work *= kept);
     }
 }
 
-impl LastTurn {
-    fn after(last: Option<Self>, engine: SocketAddr, homes: &[Name]) -> Self {
-        let home_count = homes.len() as u8;
-        match last {
-            // A lookup that was not answered in time must not make its home look new at the next turn.
-            Some(last) if home_count < last.home_count => Self { engine, ..last },
-            _ => Self { engine, homes: std::array::from_fn(|at| homes.get(at).map_or(0, hash)), home_count },
-        }
+impl Mean {
+    /// Takes in `sample`, and gives it as a multiple of the mean.
+    fn add(&mut self, sample: f64) -> f64 {
+        self.samples = MEAN_REQUESTS.min(self.samples + 1.0);
+        self.value += (sample - self.value) / self.samples;
+        sample / self.value.max(1.0)
     }
-}
-
-fn hash(node: &Name) -> u32 {
-    XxHash3_64::oneshot(node.as_str().as_bytes()) as u32
 }
 
 impl Engine {
     fn beside(node: Name) -> Self {
         let prefixes = LruCache::new(REMEMBERED_PREFIXES);
-        Self { node, is_down: false, reported: 0, sent: 0, sent_before_report: 0, last_pick: 0, prefixes }
+        Self {
+            node,
+            is_down: false,
+            reported: 0,
+            sent: 0,
+            sent_before_report: 0,
+            work: 0.0,
+            last_pick: 0,
+            prefixes,
+        }
     }
 
-    fn load(&self) -> f64 {
+    fn requests(&self) -> f64 {
         self.reported.saturating_add(self.sent - self.sent_before_report) as f64
     }
 
@@ -152,124 +281,5 @@ impl Engine {
         (self.sent, self.last_pick) = (self.sent + 1, pick);
         // The shortest are used last, so that a prompt is forgotten from its end.
         request.prefixes.iter().rev().for_each(|(_, hash)| _ = self.prefixes.put(*hash, ()));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn address(engine: u16) -> SocketAddr {
-        ([127, 0, 0, 1], engine).into()
-    }
-
-    fn node(number: u16) -> Name {
-        Name::new(&format!("host-{number}")).unwrap()
-    }
-
-    /// Engines 0 and 1 have a node each, and 2 and 3 share one.
-    fn pool() -> Pool {
-        let mut pool = Pool::new();
-        pool.set_engines(&(0..4).map(|engine| (address(engine), node(engine.min(2)))).collect());
-        pool
-    }
-
-    fn report(pool: &mut Pool, loads: [u64; 4]) {
-        for (engine, load) in (0..).map(address).zip(loads) {
-            pool.report(engine, pool.sent(engine), Some(load));
-        }
-    }
-
-    fn first(pool: &mut Pool, request: &Request, homes: &[Name]) -> u16 {
-        pool.pick(request, homes)[0].port()
-    }
-
-    fn turn() -> Request {
-        Request { session: Some("agent".into()), ..Request::default() }
-    }
-
-    fn prompt(hashes: &[u64]) -> Request {
-        Request { prefixes: (1..).zip(hashes.iter().copied()).collect(), ..Request::default() }
-    }
-
-    #[test]
-    fn a_turn_goes_home_however_busy_that_is_and_stays_there_while_the_layer_is_silent() {
-        let mut pool = pool();
-        report(&mut pool, [0, 50, 9, 3]);
-
-        assert_eq!(first(&mut pool, &turn(), &[node(1)]), 1);
-        assert_eq!(first(&mut pool, &turn(), &[]), 1);
-        assert_eq!(pool.pick(&turn(), &[node(2)]), [3, 2, 1].map(address));
-        report(&mut pool, [0, 0, 0, 9]);
-        assert_eq!(first(&mut pool, &turn(), &[node(2)]), 3);
-    }
-
-    #[test]
-    fn a_turn_follows_a_move_although_a_namespace_that_nobody_serves_still_names_the_former_home() {
-        let mut pool = pool();
-        assert_eq!(first(&mut pool, &turn(), &[node(0), node(0)]), 0);
-
-        for homes in [&[node(0), node(1)][..], &[], &[node(0), node(1)], &[node(1)], &[node(0), node(1)]] {
-            assert_eq!(first(&mut pool, &turn(), homes), 1);
-        }
-        assert_eq!(first(&mut pool, &turn(), &[node(0), node(0)]), 0);
-        assert_eq!(first(&mut pool, &turn(), &[node(0), node(1)]), 1);
-    }
-
-    #[test]
-    fn a_turn_does_not_follow_a_session_of_its_name_that_another_model_has_begun() {
-        let mut pool = pool();
-        for homes in [&[node(0)][..], &[node(0), node(1)], &[node(0), node(1)]] {
-            assert_eq!(first(&mut pool, &turn(), homes), 0);
-        }
-    }
-
-    #[test]
-    fn engines_that_are_draining_or_down_get_nothing_until_there_are_no_others() {
-        let mut pool = pool();
-        report(&mut pool, [0, 50, 0, 0]);
-        pool.set_draining([node(2)].into());
-        pool.report(address(0), 0, None);
-
-        assert_eq!(first(&mut pool, &turn(), &[node(2)]), 1);
-        assert_eq!(first(&mut pool, &turn(), &[node(0)]), 1);
-        pool.report(address(1), 0, None);
-        assert_eq!(first(&mut pool, &turn(), &[node(0)]), 2);
-        (2..4).for_each(|engine| pool.report(address(engine), 0, None));
-        assert_eq!(first(&mut pool, &turn(), &[node(0)]), 0);
-    }
-
-    #[test]
-    fn a_burst_between_two_reports_evens_out_the_load() {
-        let mut pool = pool();
-        report(&mut pool, [10, 4, 0, 6]);
-
-        (0..20).for_each(|_| _ = pool.pick(&Request::default(), &[]));
-
-        assert_eq!([0, 1, 2, 3].map(|engine| pool.sent(address(engine))), [0, 6, 10, 4]);
-    }
-
-    #[test]
-    fn a_shared_prefix_outweighs_a_little_load_by_how_much_of_the_prompt_it_is() {
-        let mut pool = pool();
-        assert_eq!(first(&mut pool, &prompt(&[1, 2, 3, 4]), &[]), 0);
-
-        report(&mut pool, [2, 0, 1, 1]);
-        assert_eq!(first(&mut pool, &prompt(&[1, 2, 3, 4, 5]), &[]), 0);
-        report(&mut pool, [2, 0, 1, 1]);
-        assert_eq!(first(&mut pool, &prompt(&[1, 6, 7, 8, 9]), &[]), 1);
-        report(&mut pool, [9, 5, 0, 1]);
-        assert_eq!(first(&mut pool, &prompt(&[1, 2, 3, 4, 5]), &[]), 2);
-    }
-
-    #[test]
-    fn a_subset_outranks_the_home() {
-        let within = |engines: &[u16]| Request {
-            subset: Some(engines.iter().copied().map(address).collect()),
-            ..turn()
-        };
-
-        assert_eq!(pool().pick(&within(&[3, 9]), &[node(0)]), [address(3)]);
-        assert_eq!(pool().pick(&within(&[9]), &[node(0)]), []);
     }
 }

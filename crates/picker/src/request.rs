@@ -12,12 +12,15 @@ const STEP_DIVISOR: usize = 8;
 
 /// One request to an engine.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(crate) struct Request {
-    pub(crate) session: Option<String>,
+pub struct Request {
+    /// The name of its session.
+    pub session: Option<String>,
     /// The length and the hash of some prefixes of its prompt, the shortest first. They are of text, not tokens.
-    pub(crate) prefixes: Vec<(usize, u64)>,
+    pub prefixes: Vec<(usize, u64)>,
     /// The gateway allows only these engines.
-    pub(crate) subset: Option<Vec<SocketAddr>>,
+    pub subset: Option<Vec<SocketAddr>>,
+    /// It only says that such a request is about to come.
+    pub is_hint: bool,
 }
 
 /// The fields that matter of OpenAI's completions, chats and responses.
@@ -41,11 +44,17 @@ impl Request {
         let [model, salt, tools, prompt] = [body.model, body.cache_salt, body.tools, body.prompt]
             .map(|field| field.map_or(&[][..], |field| field.get().as_bytes()));
         let mut hash = [model, salt].into_iter().fold(0, XxHash3_64::oneshot_with_seed);
-        let (text, mut end) = ([tools, prompt].concat(), 0);
-        while let Some(step) = text.get(end..end + MIN_STEP_BYTES.max(end / STEP_DIVISOR)) {
-            (hash, end) = (XxHash3_64::oneshot_with_seed(hash, step), end + step.len());
+        let (text, mut start) = ([tools, prompt].concat(), 0);
+        for end in Self::prefix_lengths(text.len()) {
+            (hash, start) = (XxHash3_64::oneshot_with_seed(hash, &text[start..end]), end);
             self.prefixes.push((end, hash));
         }
+    }
+
+    /// Where a prompt of this many bytes is cut into prefixes.
+    pub fn prefix_lengths(bytes: usize) -> impl Iterator<Item = usize> {
+        let next = |end: &usize| Some(end + MIN_STEP_BYTES.max(end / STEP_DIVISOR));
+        std::iter::successors(Some(MIN_STEP_BYTES), next).take_while(move |end| *end <= bytes)
     }
 }
 

@@ -15,34 +15,34 @@ use tonic_health::ServingStatus;
 use tonic_prost::ProstCodec;
 use tower::{ServiceExt, service_fn};
 
-use crate::Picker;
+use crate::Service;
 use crate::exchange::{Exchange, MAX_BODY_BYTES};
 use crate::ext_proc::{ProcessingRequest, SERVICE};
 
 /// Envoy sends a buffered body in one message, which may be somewhat over its own limit.
 const MAX_MESSAGE_BYTES: usize = 2 * MAX_BODY_BYTES;
 
-pub(crate) async fn serve(listener: TcpListener, picker: Arc<Picker>) -> Result<(), Error> {
+pub(crate) async fn serve(listener: TcpListener, service: Arc<Service>) -> Result<(), Error> {
     let (reporter, health) = tonic_health::server::health_reporter();
-    for service in ["liveness", "readiness", SERVICE] {
-        reporter.set_service_status(service, ServingStatus::Serving).await;
+    for name in ["liveness", "readiness", SERVICE] {
+        reporter.set_service_status(name, ServingStatus::Serving).await;
     }
-    let service = service_fn(move |request: http::Request<Body>| {
-        let (picker, health) = (picker.clone(), health.clone());
+    let routes = service_fn(move |request: http::Request<Body>| {
+        let (service, health) = (service.clone(), health.clone());
         async move {
             match request.uri().path().trim_start_matches('/').split_once('/') {
-                Some((SERVICE, "Process")) => Ok::<_, Infallible>(process(picker, request).await),
+                Some((SERVICE, "Process")) => Ok::<_, Infallible>(process(service, request).await),
                 _ => health.oneshot(request).await,
             }
         }
     });
     let connections = TcpIncoming::from(listener).with_nodelay(Some(true));
-    Server::builder().max_concurrent_streams(None).serve_with_incoming(service, connections).await
+    Server::builder().max_concurrent_streams(None).serve_with_incoming(routes, connections).await
 }
 
-async fn process(picker: Arc<Picker>, request: http::Request<Body>) -> http::Response<Body> {
+async fn process(service: Arc<Service>, request: http::Request<Body>) -> http::Response<Body> {
     let method = service_fn(move |request: Request<Streaming<ProcessingRequest>>| {
-        let state = (request.into_inner(), Exchange::new(picker.clone()));
+        let state = (request.into_inner(), Exchange::new(service.clone()));
         let answers = stream::try_unfold(state, async |(mut messages, mut exchange)| {
             let Some(message) = messages.message().await? else { return Ok::<_, Status>(None) };
             let answers = stream::iter(exchange.answer(message).await).map(Ok::<_, Status>);

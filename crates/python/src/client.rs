@@ -186,6 +186,16 @@ impl Cache {
         Ok(Call::new(async move { cache.home(&name).await.map(|home| home.to_string()) }))
     }
 
+    fn costs(&self, name: String, timeout: Timeout) -> PyResult<Call> {
+        let cache = self.within(timeout)?;
+        Ok(Call::new(async move { cache.costs(&name).await.map(Json) }))
+    }
+
+    fn prepare(&self, name: String, on: String, timeout: Timeout) -> PyResult<Call> {
+        let cache = self.within(timeout)?;
+        Ok(Call::done(async move { cache.prepare(&name, &on).await }))
+    }
+
     fn move_to(&self, name: String, to: String, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
         Ok(Call::done(async move { cache.move_to(&name, &to).await }))

@@ -48,6 +48,14 @@ class Cache(CacheHandle):
         """See `tensorkeel.Cache.home`."""
         return await complete(self._native.home(name, timeout))
 
+    async def costs(self, name: str, *, timeout: float | None = None) -> dict[str, Any]:
+        """See `tensorkeel.Cache.costs`."""
+        return await complete(self._native.costs(name, timeout))
+
+    async def prepare(self, name: str, on: str, *, timeout: float | None = None) -> None:
+        """See `tensorkeel.Cache.prepare`."""
+        await complete(self._native.prepare(name, on, timeout))
+
     async def move(self, name: str, to: str, *, timeout: float | None = None) -> None:
         """See `tensorkeel.Cache.move`."""
         await complete(self._native.move_to(name, to, timeout))

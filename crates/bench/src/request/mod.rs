@@ -10,11 +10,11 @@ use std::sync::atomic::Ordering;
 pub(crate) use self::attempt::Attempt;
 pub(crate) use self::history::History;
 use self::puts::Puts;
-use crate::BenchError;
 use crate::contents::KeySerial;
 use crate::record::{Stopwatch, Timing, add};
 use crate::stage::Stage;
 use crate::trace::{Host, Request};
+use crate::{BenchError, picking};
 
 /// Keeps a trace's keys apart from those of sessions.
 const KEY_MARK: u64 = 1 << 63;
@@ -39,8 +39,19 @@ impl Requests {
         let stage = &*self.stage;
         let mut watch = Stopwatch::start(Timing { lag: timing.due.elapsed(), ..timing });
         let mut retries = stage.retries(timing.deadline());
+        let mut wanted = request.host;
         let outcome = loop {
-            let host = stage.router.route(request.host, request.spare).host;
+            let picked = match &stage.picking {
+                Some(picking) => {
+                    let key = |at| request.keys.before(at + 1).expect("it is among the keys");
+                    Some(
+                        Box::pin(picking.pick(stage, &picking::request(None, request.keys.len(), key))).await,
+                    )
+                }
+                None => None,
+            };
+            wanted = picked.as_ref().map_or(wanted, |(host, _running)| *host);
+            let host = stage.router.route(wanted, request.spare).host;
             watch.record.host = host;
             let attempt = self.attempt(request, host);
             let Err(error) = stage.on(host, attempt.run(&mut watch, timing.t.is_none())).await else {
@@ -57,7 +68,7 @@ impl Requests {
         }
         let mut record = watch.record;
         record.trace_host = Some(request.host);
-        record.bystander = ![request.host, record.host].into_iter().any(|host| stage.router.was_hit(host));
+        record.bystander = ![wanted, record.host].into_iter().any(|host| stage.router.was_hit(host));
         stage.recorder.counts.live_blocks.fetch_add(request.age.new.into(), Ordering::Relaxed);
         match (timing.t, outcome) {
             (Some(_), _) => {

@@ -18,7 +18,6 @@ use tensorkeel_core::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::{Conversation, Origin, spare_host};
-use crate::BenchError;
 use crate::context::{Context, Stored};
 use crate::ranks::{Cache, Session, Turn as Begun};
 use crate::record::{Stopwatch, Timing, TurnRecord, add};
@@ -26,6 +25,7 @@ use crate::router::Seat;
 use crate::stage::Stage;
 use crate::trace::{Place, Turn};
 use crate::verify::Answer;
+use crate::{BenchError, picking};
 
 /// Fewer new bytes than this are checked after the last has arrived, to save asking for them twice.
 const EARLY_BYTES: usize = 32 << 20;
@@ -139,7 +139,9 @@ impl Conversation {
 impl Taking<'_> {
     async fn run(&mut self) -> Result<()> {
         if let Place::Host(host) = self.place {
-            self.session.visits.enter(host);
+            if self.stage.picking.is_none() {
+                self.session.visits.enter(host);
+            }
             self.watch.record.trace_host = Some(host);
         }
         if Instant::now() >= self.deadline {
@@ -183,7 +185,16 @@ impl Taking<'_> {
 
     async fn attempt(&mut self) -> Result<()> {
         let (stage, spare) = (self.stage, spare_host(self.stage, self.session.index));
-        let wanted = match self.place {
+        let picked = match &stage.picking {
+            // Set-up's second look at a session is no request.
+            Some(picking) if !self.is_set_up || self.watch.record.appended > 0 => {
+                let (name, context) = (stage.session_name(self.session.index), &self.session.context);
+                let request = picking::request(Some(name), context.len(), |at| context.key_at(at).0);
+                Some(Box::pin(picking.pick(stage, &request)).await)
+            }
+            _ => None,
+        };
+        let wanted = match picked.as_ref().map_or(self.place, |(host, _running)| Place::Host(*host)) {
             Place::Host(host) => host,
             Place::Home => {
                 let asked = stage.router.route(self.session.host, spare).host;

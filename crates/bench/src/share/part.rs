@@ -64,6 +64,7 @@ impl Report {
         let absent = (0..first.header.hosts)
             .filter(|host| parts.binary_search_by_key(host, |part| part.host).is_err());
         Ok(Self::new(Observed {
+            routing: crate::Routing::Trace,
             header: &first.header,
             verify: first.verify,
             half_time: first.half_time,

@@ -5,6 +5,7 @@
 
 mod admin;
 mod clock;
+mod costs;
 mod fetch_limit;
 mod inspect;
 mod keys;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, RdmaStatus};
 pub use clock::clock_offset_us;
+pub use costs::{TurnCost, TurnCosts};
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
 pub use keys::{Attachment, KeyRequest, LongSearch, Put, Query};
@@ -265,6 +267,8 @@ pub enum Response {
     Appended(Handle, Vec<Version>),
     /// The node has only so many of the runs that a search has left out.
     KnownRuns(u32),
+    /// What a turn would cost on each node.
+    Costs(Box<TurnCosts>),
 }
 
 /// New blocks on their way from an engine.

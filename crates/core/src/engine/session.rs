@@ -80,6 +80,10 @@ pub enum SessionRequest {
     IsDown(Slot),
     /// Answers a stale view of the session of this name, from any copy, as far as it has what the query asks for.
     ResolveStale(Name, Query, Option<FetchLimit>),
+    /// Answers what the session's next turn would have to fetch on each node.
+    Costs(SessionId),
+    /// Has the named node fetch the session for a turn that is about to come, and answers once it has.
+    Prepare(SessionId, Name),
 }
 
 impl SessionRequest {
@@ -104,6 +108,8 @@ impl SessionRequest {
             | Self::Read(session, _)
             | Self::Free(session, _)
             | Self::Home(session)
+            | Self::Costs(session)
+            | Self::Prepare(session, _)
             | Self::Move { session, .. }
             | Self::Prefetch { session, .. } => session.is_reserved().then(|| session.clone()),
         }

@@ -76,9 +76,9 @@ impl Activity {
             Request::Session(SessionRequest::Append(append)) => (Kind::Append, Some(&append.session)),
             Request::Session(SessionRequest::Read(..)) => (Kind::Read, None),
             Request::Session(SessionRequest::ResolveStale(..)) => (Kind::Fallback, None),
-            Request::Session(SessionRequest::Move { .. } | SessionRequest::Prefetch { .. }) => {
-                (Kind::Move, None)
-            }
+            Request::Session(
+                SessionRequest::Move { .. } | SessionRequest::Prefetch { .. } | SessionRequest::Prepare(..),
+            ) => (Kind::Move, None),
             Request::Keys(KeyRequest::Put(..)) => (Kind::Put, None),
             Request::Keys(_) => (Kind::Lookup, None),
             Request::Weights(_) => (Kind::Weights, None),

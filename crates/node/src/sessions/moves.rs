@@ -1,12 +1,14 @@
 //! Moves and prefetches, both carried out by their target. [`Moving`] decides the steps of a move.
 
+mod routing;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId};
+use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId, Stamp};
 use tensorkeel_protocol::sessions::{Handoff, MoveFailure, MoveStep, Moving};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp};
 use tensorkeel_transport::{Channel, Links};
@@ -34,12 +36,17 @@ enum Errand {
     Prefetch(SessionId),
     /// Is a move of this session to you under way?
     IsArriving(SessionId),
+    /// A turn of this session is about to come to you.
+    Prepare(SessionId),
+    /// How much of this incarnation's first blocks do you have in memory?
+    Holding(SessionId, Stamp, u32),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Report {
     Done,
     IsArriving(bool),
+    Bytes(u64),
 }
 
 impl Moves {
@@ -106,6 +113,10 @@ impl Moves {
     async fn run(self: Rc<Self>, errand: Errand, deadline: Instant) -> Result<Report> {
         match errand {
             Errand::IsArriving(id) => return Ok(Report::IsArriving(self.arriving.borrow().contains(&id))),
+            Errand::Holding(id, incarnation, blocks) => {
+                return Ok(Report::Bytes(self.bytes_in_memory(&id, incarnation, blocks)));
+            }
+            Errand::Prepare(id) => self.prepare_here(&id, deadline).await?,
             Errand::Prefetch(id) => {
                 let session = self.sessions.list_to_copy(&id, deadline).await?;
                 let blocks = self.copy(&id, &session, Purpose::Background, None, deadline).await?.blocks;

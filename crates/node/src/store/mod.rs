@@ -60,7 +60,7 @@ pub enum Purpose {
     Turn,
     /// A turn's too, but what cannot arrive within the limit is shed, and nothing is waited for beyond the instant.
     LimitedTurn(FetchLimit, Instant),
-    /// It is as urgent, because appends wait for it, but evicts no session.
+    /// It is as urgent, because appends wait for it or a turn is about to, but evicts no session.
     Handover,
     /// Nobody waits, and only spares are evicted.
     Background,

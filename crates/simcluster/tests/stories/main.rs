@@ -20,6 +20,7 @@ mod overload;
 mod parity;
 mod ranks;
 mod recovered;
+mod routing;
 mod scale;
 mod seats;
 mod simulator;

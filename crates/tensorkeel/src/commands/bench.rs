@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use tensorkeel_bench::{Bench, FETCH_LIMIT, Options, Trace, Verify};
+use tensorkeel_bench::{Bench, FETCH_LIMIT, Options, Routing, Trace, Verify};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 
 use crate::output::Output;
@@ -25,6 +25,16 @@ pub(crate) struct Args {
     /// How much of each answer is compared after the clock has stopped
     #[arg(long, value_enum, default_value_t = Extent::New)]
     verify: Extent,
+    // `picker` halves the tail of `workday` (journal/routing-by-cost.md). Off because a trace's hosts stand for any router,
+    // and figures with ours are quoted apart. Turn it on to measure the picker.
+    /// Who chooses each turn's host
+    #[arg(long, value_enum, default_value_t = Router::Trace)]
+    router: Router,
+    // Hides that much of each fetch (journal/routing-by-cost.md). Off because few clients announce their turns. Set it to
+    // model those that do.
+    /// Tells the picker of each session's turn this long before it is due
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    hint_ms: u32,
     /// Writes each turn's wait and its phases to this file, as JSON Lines
     #[arg(long, value_name = "PATH")]
     turns_file: Option<PathBuf>,
@@ -82,6 +92,14 @@ pub(super) enum Extent {
     All,
 }
 
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+enum Router {
+    /// The trace
+    Trace,
+    /// The code of `tensorkeel picker`
+    Picker,
+}
+
 impl From<Extent> for Verify {
     fn from(extent: Extent) -> Self {
         match extent {
@@ -92,6 +110,11 @@ impl From<Extent> for Verify {
 }
 
 pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let routing = match (args.router, args.hint_ms) {
+        (Router::Picker, ms) => Routing::Picker { hint: Duration::from_millis(ms.into()) },
+        (Router::Trace, 0) => Routing::Trace,
+        (Router::Trace, _) => bail!("--hint-ms needs --router picker"),
+    };
     let trace = read(&args.trace).with_context(|| format!("cannot read {}", args.trace.display()))?;
     let fitting = trace.cluster_options()?;
     let cluster_options = ClusterOptions {
@@ -108,6 +131,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let options = Options {
         verify,
         threads,
+        routing,
         turns_file: args.turns_file,
         withhold_after: args.no_after,
         announce_stops: args.announce_stops,

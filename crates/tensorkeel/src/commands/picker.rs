@@ -2,10 +2,9 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
-use tensorkeel_picker::Config;
+use tensorkeel_picker::{Config, LOOKUP_TIMEOUT};
 
 const THREADS: usize = 4;
 
@@ -20,21 +19,29 @@ pub(crate) struct Args {
     /// The namespaces of the engines' sessions, with * for any text. The default fits vLLM's first rank
     #[arg(long, short, value_name = "PATTERN", default_value = "vllm/*/r0of*")]
     namespace: String,
-    /// How long a request waits for the layer to name its session's home
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "100ms")]
-    lookup_timeout: Duration,
+    /// How long a request waits to hear where its session is
+    #[arg(long, value_name = "DURATION", default_value_t = LOOKUP_TIMEOUT.into())]
+    lookup_timeout: humantime::Duration,
+    // No turn fetches for the sake of balance. Off because a busy engine is then relieved only by the `sessions` policy
+    // (journal/routing-by-cost.md). Turn it on where links are too slow for moves.
+    /// Keeps each conversation with its engine, however busy that is
+    #[arg(long)]
+    stay_home: bool,
     /// The socket of a node, which need not be running yet [default: that of this machine's node]
     #[arg(long, env = SOCKET_VARIABLE, value_name = "PATH")]
     socket: Option<PathBuf>,
 }
 
-pub(crate) fn run(Args { endpoints, listen, namespace, lookup_timeout, socket }: Args) -> anyhow::Result<()> {
+pub(crate) fn run(
+    Args { endpoints, listen, namespace, lookup_timeout, stay_home, socket }: Args,
+) -> anyhow::Result<()> {
     let config = Config {
         listen,
         endpoints,
         socket: socket.unwrap_or_else(default_socket),
         namespace,
-        lookup_timeout,
+        lookup_timeout: lookup_timeout.into(),
+        stay_home,
     };
     crate::log_queue::start()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;

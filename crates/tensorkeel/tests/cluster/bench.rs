@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde_json::{Value, json};
-use tensorkeel_bench::{Bench, Options, Report, Share, Trace, Verify};
+use tensorkeel_bench::{Bench, Options, Report, Routing, Share, Trace, Verify};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 use tokio::net::TcpListener;
 
@@ -91,6 +91,21 @@ async fn verifying_all_finds_one_flipped_bit_in_a_block_that_was_put() {
     flip_a_bit(&cluster);
 
     assert_eq!(bench.run().await.unwrap().wrong_blocks, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_picker_spreads_what_the_trace_sends_to_one_host() {
+    let turn = |t, session| json!({"t": t, "op": "turn", "session": session, "host": 0, "append": 4});
+    let mut events = Vec::from_iter((0..6).map(|session| turn(json!(null), session)));
+    events.extend((0..6).map(|session| turn(json!(0.2), session)));
+    events.push(json!({"t": 0.2, "op": "request", "host": 0, "keys": [[0, 4]]}));
+    let routing = Routing::Picker { hint: Duration::from_millis(100) };
+    let (bench, _cluster) = set_up_with(&trace(3, &events), routing).await;
+
+    let Report { router, hint_ms, waits, wrong_blocks, .. } = bench.run().await.unwrap();
+
+    assert_eq!((router, hint_ms, wrong_blocks, waits.failed_turns), ("picker", 100, 0, 0));
+    assert!(waits.trace_load_skew == Some(3.0) && waits.load_skew < Some(3.0), "{waits:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -253,6 +268,10 @@ async fn one_flipped_bit_in_a_loaded_shard_is_found() {
 }
 
 async fn set_up(text: &str) -> (Bench, Arc<LocalCluster>) {
+    set_up_with(text, Routing::Trace).await
+}
+
+async fn set_up_with(text: &str, routing: Routing) -> (Bench, Arc<LocalCluster>) {
     let trace = Trace::read(text.as_bytes()).unwrap();
     let shape = ClusterOptions {
         binary: Some(BINARY.into()),
@@ -260,7 +279,7 @@ async fn set_up(text: &str) -> (Bench, Arc<LocalCluster>) {
         ..trace.cluster_options().unwrap()
     };
     let cluster = Arc::new(LocalCluster::start(shape).await.unwrap());
-    let options = Options { verify: Verify::All, ..Options::default() };
+    let options = Options { verify: Verify::All, routing, ..Options::default() };
     (Bench::set_up(trace, cluster.clone(), options).await.unwrap(), cluster)
 }
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
 use tensorkeel_packing::Codes;
+use tensorkeel_core::{ChunkRef, DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{
     Condition, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, provisional_group, ring_from,
@@ -89,6 +89,17 @@ impl Groups {
     pub(super) fn of(&self, stripe: Stripe) -> Rc<DriveGroup> {
         self.recorded(stripe)
             .unwrap_or_else(|| Rc::new(provisional_group(&self.topology(), self.wanted, stripe)))
+    }
+
+    /// How many bytes of `chunks` the drives of each node are meant to stand for.
+    pub(super) fn shares(&self, chunks: &[ChunkRef]) -> BTreeMap<NodeKey, u64> {
+        let mut shares = BTreeMap::new();
+        for run in chunks.chunk_by(|one, next| one.stripe == next.stripe) {
+            let Some(group) = run[0].stripe.and_then(|stripe| self.recorded(stripe)) else { continue };
+            let share = run.iter().map(|it| u64::from(it.bytes)).sum::<u64>() / u64::from(group.data.max(1));
+            group.holders.iter().for_each(|holder| *shares.entry(*holder).or_default() += share);
+        }
+        shares
     }
 
     pub(super) fn epoch(&self, stripe: Stripe) -> u64 {

@@ -356,6 +356,11 @@ impl Disks {
         self.reader.incoming_bytes()
     }
 
+    /// See [`Groups::shares`].
+    pub(crate) fn shares(&self, chunks: &[ChunkRef]) -> BTreeMap<tensorkeel_core::NodeKey, u64> {
+        self.groups.shares(chunks)
+    }
+
     pub(crate) fn status(&self) -> DiskStatus {
         let usage = self.holder.usage();
         DiskStatus {
