@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
@@ -17,11 +17,11 @@ use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
 use crate::space::{GRANULE_BYTES, Space, footprint};
 use crate::tenancy::lock_all;
-use crate::{Chunk, Draft, Extent, Full};
+use crate::{Chunk, Draft, Extent, Full, PackedChunk};
 
 /// A node's memory. Clones share it. It keeps nothing alive: a chunk lives while somebody holds it.
 #[derive(Clone)]
-pub struct Arena(Arc<Shared>);
+pub struct Arena(pub(crate) Arc<Shared>);
 
 /// How much of an arena is taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,6 +53,8 @@ pub(crate) struct State {
     pub(crate) space: Space,
     /// A tree never stalls to grow, and lets a scan resume where it stopped.
     pub(crate) chunks: BTreeMap<ChunkId, WeakChunk>,
+    pub(crate) packed: BTreeMap<ChunkId, Weak<PackedChunk>>,
+    pub(crate) packed_bytes: u64,
     pub(crate) census: Census,
 }
 
@@ -76,7 +78,13 @@ impl Arena {
         drop(lock_all(arena_file.as_fd(), capacity_bytes));
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
         let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
-        let state = Mutex::new(State { space, chunks: BTreeMap::new(), census: Census::default() });
+        let state = Mutex::new(State {
+            space,
+            chunks: BTreeMap::new(),
+            packed: BTreeMap::new(),
+            packed_bytes: 0,
+            census: Census::default(),
+        });
         let (files, on_release, is_watched) = ([arena_file, index_file], OnceLock::new(), false.into());
         Ok(Self(Arc::new(Shared { arena, index, state, files, on_release, is_watched })))
     }
@@ -145,6 +153,11 @@ impl Arena {
             blocks: state.census.blocks(),
             chunks: state.chunks.len() as u64,
         }
+    }
+
+    /// What packed chunks occupy.
+    pub fn packed_bytes(&self) -> u64 {
+        self.0.state.lock().packed_bytes
     }
 
     /// How much is free, but in holes that are too small for a block of `len` bytes.

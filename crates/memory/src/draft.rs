@@ -43,6 +43,17 @@ impl Draft {
         self.places.iter().map(|place| place.len)
     }
 
+    /// All of its bytes, with neighbouring blocks joined.
+    pub(crate) fn stretches(&self) -> impl Iterator<Item = &[u8]> {
+        let (front, back) = self.places.as_slices();
+        let touch = |one: &Place, next: &Place| one.offset + u64::from(one.len) == next.offset;
+        front.chunk_by(touch).chain(back.chunk_by(touch)).map(|places| {
+            let len = places.iter().map(|place| place.len as usize).sum();
+            // SAFETY: the places have no gap and are this draft's alone, and the draft is borrowed.
+            unsafe { self.shared.arena.bytes(places[0].offset, len) }.expect("they are in the arena")
+        })
+    }
+
     /// The bytes of one block. Panics if there is no such block.
     pub fn block_mut(&mut self, block: usize) -> &mut [u8] {
         self.blocks_mut_from(block).next().expect("the draft has this block")

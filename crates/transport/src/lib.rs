@@ -27,7 +27,7 @@ pub use listener::{Listener, Transport};
 pub use packing::Packing;
 pub use rails::MAX_RAILS;
 pub use rdma::{Rdma, RdmaFigures};
-pub use streams::{Canceller, PACKED_PIECE_BYTES, Service, Stream, Streams};
+pub use streams::{Canceller, PACKED_PIECE_BYTES, Service, Stream, Streams, pack_pieces, unpack_pieces};
 pub use tensorkeel_shaper::{Began, Urgency};
 pub use tls::{Payloads, Security};
 pub use workers::Workers;

@@ -12,7 +12,7 @@ use tensorkeel_protocol::residency::Demand;
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::holdings::{Holdings, InUse, is_resident};
+use super::holdings::{Holdings, InUse, is_in_memory};
 use crate::engines::{Place, Places};
 use crate::store::{Cached, Purpose, Ticket};
 
@@ -101,7 +101,7 @@ impl Holdings {
         let copy = self.with_copy(session, |copy| {
             for (chunk, held) in copy.prefix(blocks).zip(copy.chunks()) {
                 demand.bytes += u64::from(chunk.bytes);
-                demand.absent_bytes += if is_resident(held) { 0 } else { chunk.bytes.into() };
+                demand.absent_bytes += if is_in_memory(held) { 0 } else { chunk.bytes.into() };
                 at_stake += if demand.absent_bytes > 0 { chunk.blocks } else { 0 };
             }
         });
@@ -123,7 +123,7 @@ impl Holdings {
     ) -> Result<Option<Place<'a>>> {
         let lacks_any = || {
             self.with_copy(session, |copy| {
-                copy.prefix(blocks).zip(copy.chunks()).any(|(_, it)| !is_resident(it))
+                copy.prefix(blocks).zip(copy.chunks()).any(|(_, it)| !is_in_memory(it))
             })
         };
         if call.at_stake == 0 || lacks_any() != Some(true) {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use super::chains::keys_of;
-use super::holdings::is_resident;
+use super::holdings::is_in_memory;
 use crate::engines::{Engine, FateReport};
 use crate::session_lock::SessionLock;
 use crate::store::Cached;
@@ -172,7 +172,7 @@ fn follows_disk(copy: &SessionCopy<Cached>, at: u32, blocks: u32) -> (Option<boo
     let (before, previous) = copy.prefix(at).fold((0, None), |(count, _), chunk| (count + 1, Some(chunk)));
     // Otherwise all forks of one prompt would write to its group.
     let own = previous.filter(|_| at > copy.inherited());
-    let was_missed = |held: &Held<Cached>| held.chunk.stripe.is_some() && !is_resident(held);
+    let was_missed = |held: &Held<Cached>| held.chunk.stripe.is_some() && !is_in_memory(held);
     match copy.chunks().get(before).is_some_and(was_missed) && at + blocks >= copy.handle().len {
         true => (Some(false), own),
         false => (previous.map(|chunk| chunk.stripe.is_some()), own),

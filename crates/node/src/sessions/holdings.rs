@@ -417,7 +417,7 @@ impl Holdings {
 
     /// Whether a chunk is here or on its way.
     pub(super) fn may_have(&self, held: &Held<Cached>) -> bool {
-        is_resident(held) || self.store.is_fetching(held.chunk.id)
+        is_in_memory(held) || self.store.is_fetching(held.chunk.id)
     }
 
     /// Whether anything is here or on its way for `copy`, apart from what it inherited and others refer to as well.
@@ -516,6 +516,11 @@ pub(super) fn resident(held: &Held<Cached>) -> Option<Chunk> {
 
 pub(super) fn is_resident(held: &Held<Cached>) -> bool {
     held.bytes.as_ref().is_some_and(Cached::is_resident)
+}
+
+/// Whether the chunk is resident or packed.
+pub(super) fn is_in_memory(held: &Held<Cached>) -> bool {
+    held.bytes.as_ref().and_then(Cached::kept_bytes).is_some()
 }
 
 /// Whether the copy that has `held` refers to its chunk and nothing else here does, or is the chain to which its keys lead.

@@ -3,7 +3,7 @@
 use tensorkeel_core::SessionId;
 
 use super::Sessions;
-use super::holdings::is_resident;
+use super::holdings::is_in_memory;
 use crate::history::Note;
 
 /// A popular prompt has hundreds of holders.
@@ -13,7 +13,7 @@ impl Sessions {
     /// How many of the first blocks of `session` are in memory here.
     pub(crate) fn blocks_here(&self, session: &SessionId) -> u32 {
         let blocks = self.holdings.with_copy(session, |copy| {
-            copy.chunks().iter().map_while(|held| is_resident(held).then_some(held.chunk.blocks)).sum()
+            copy.chunks().iter().map_while(|held| is_in_memory(held).then_some(held.chunk.blocks)).sum()
         });
         blocks.unwrap_or(0)
     }

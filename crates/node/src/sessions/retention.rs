@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::Sessions;
-use super::holdings::{MAX_SOURCES, resident};
+use super::holdings::MAX_SOURCES;
 use crate::store::Cached;
 
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -156,7 +156,7 @@ impl Sessions {
 
 /// Whether it is here as it is listed. One that was listed under false versions may have a namesake of another size.
 fn can_give(held: &Held<Cached>) -> bool {
-    resident(held).is_some_and(|chunk| chunk.bytes() == held.chunk.bytes)
+    held.bytes.as_ref().and_then(Cached::kept_bytes) == Some(held.chunk.bytes)
 }
 
 fn in_memory(copy: &SessionCopy<Cached>) -> impl Iterator<Item = ChunkRef> {

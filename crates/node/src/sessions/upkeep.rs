@@ -20,7 +20,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::holdings::is_resident;
+use super::holdings::is_in_memory;
 use super::{Hint, Sessions};
 use crate::directory::News;
 use crate::store::{Cached, Purpose};
@@ -212,7 +212,7 @@ impl Sessions {
     fn is_whole(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> bool {
         match session.as_chain() {
             Some(_) => !copy.chunks().iter().any(|held| self.holdings.store.is_fetching(held.chunk.id)),
-            None => copy.chunks().iter().all(is_resident),
+            None => copy.chunks().iter().all(is_in_memory),
         }
     }
 

@@ -4,7 +4,7 @@
 //! source, and the store never calls them: a chunk that was evicted is simply absent when it is next asked for.
 //!
 //! [`Memory`] is the tier that engines read. `peer` fetches into it from other nodes' memory, and `disk` from
-//! any host's drives. `promises` says which of the two is tried when.
+//! any host's drives. `promises` says which of the two is tried when. `unpacking` goes before both.
 
 mod arrival;
 mod blocking;
@@ -15,6 +15,7 @@ mod partial;
 pub mod peer;
 mod promises;
 mod transfer_handle;
+mod unpacking;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -39,6 +40,7 @@ pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests, Possessions};
 pub(crate) use self::peer::{Patience, Possession};
 use self::promises::Promises;
+use self::unpacking::Unpacking;
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -51,6 +53,7 @@ pub(crate) struct Store {
     possessions: Possessions,
     disks: Rc<Disks>,
     promises: Rc<Promises>,
+    unpacking: Rc<Unpacking>,
 }
 
 /// What a fetch is for.
@@ -85,7 +88,9 @@ impl Store {
         let disks =
             Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
         fetcher.use_own_fragments(disks.own_fragments());
-        Ok(Rc::new(Self { memory, fetcher, manifests, possessions, disks, promises }))
+        let unpacking = Unpacking::new(memory.clone(), fetcher.clone(), config.processors.max(1));
+        memory.start_packing(config.processors.div_ceil(2));
+        Ok(Rc::new(Self { memory, fetcher, manifests, possessions, disks, promises, unpacking }))
     }
 
     pub(crate) fn disks(&self) -> &Disks {
@@ -117,6 +122,23 @@ impl Store {
         context: impl Iterator<Item = (u32, bool)>,
         purpose: Purpose,
     ) -> Vec<Arrival> {
+        if wants.is_empty() {
+            return Vec::new();
+        }
+        let unpacked = self.unpacking.take(namespace, &mut wants, purpose);
+        let mut is_packed = unpacked.iter().map(Option::is_some);
+        let context = context.map(|(blocks, is_here)| (blocks, is_here || is_packed.next() == Some(true)));
+        let mut fetched = self.fetch_absent(namespace, wants, context, purpose).into_iter();
+        unpacked.into_iter().filter_map(|arrival| arrival.or_else(|| fetched.next())).collect()
+    }
+
+    fn fetch_absent(
+        &self,
+        namespace: &Namespace,
+        mut wants: Vec<Want>,
+        context: impl Iterator<Item = (u32, bool)>,
+        purpose: Purpose,
+    ) -> Vec<Arrival> {
         let (Purpose::LimitedTurn(limit, latest), count @ 1..) = (purpose, wants.len()) else {
             return self.fetcher.fetch(namespace, wants, purpose);
         };
@@ -142,7 +164,7 @@ impl Store {
 
     /// Whether a chunk of this size is in memory or on its way.
     pub(crate) fn may_have(&self, chunk: ChunkId, bytes: u32) -> bool {
-        self.memory().kept(chunk).is_some_and(|it| it.bytes() == bytes) || self.is_fetching(chunk)
+        self.memory.keeps(chunk, bytes) || self.is_fetching(chunk)
     }
 
     /// The blocks of each chunk that could be fetched now. It moves no payload.

@@ -169,6 +169,15 @@ impl Promises {
     }
 
     pub(super) fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
+        if let Ok(arrived) = &result
+            && self
+                .pending
+                .borrow()
+                .get(&chunk)
+                .is_some_and(|it| it.disks == DiskRead::Trying && !it.peers_may_have)
+        {
+            self.memory.note_read_back(arrived.bytes());
+        }
         if let Some(promise) = self.remove(chunk, result.is_ok()) {
             // An engine may have written the same chunk here in the meantime.
             let result = result.or_else(|error| self.memory.arena().get(chunk).ok_or(error));

@@ -6,12 +6,13 @@
 //! them, unless a peer has ample capacity.
 //!
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
-//! `migration` chooses the sessions that leave. [`Admission`] keeps turns from pinning everything.
+//! `migration` chooses the sessions that leave, and `packing` those that shrink. [`Admission`] keeps turns from pinning everything.
 
 mod admission;
 mod change_log;
 mod compaction;
 mod migration;
+mod packing;
 mod quota;
 mod table;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use std::time::Duration;
 pub use admission::{Admission, Demand, TicketId};
 use compaction::Compaction;
 use migration::{Growth, Migration};
+use packing::ReadBack;
 pub use quota::{Excess, Shed};
 use table::Cursor;
 pub use table::{Class, Entry, EntryId, Origin, Payload, Table, Use};
@@ -67,6 +69,7 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     /// Memory that nothing refers to any more but a pin, and since when.
     leaving: VecDeque<(Time, u64, P::Weak)>,
     compaction: Compaction,
+    read_back: ReadBack,
     /// The only copies that have lately been evicted, and when the last was.
     losses: (u64, Time),
     /// When one last went for a reservation that could not count on chains alone.
@@ -195,6 +198,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             waiters,
             leaving,
             compaction,
+            read_back: ReadBack::default(),
             losses,
             last_dear_loss: None,
             held_in_vain: None,

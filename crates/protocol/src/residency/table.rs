@@ -4,6 +4,9 @@
 //! never read age faster, and cannot push out sessions, nor in a *scan* other chains. A use ranks a list from its last entry to its first, so a conversation is
 //! evicted from its tail, and a shared prompt outlasts all that follow it. What has yet to be written to disk goes last.
 //!
+//! Of what the drives have too, the *head* of a long list ages more slowly. The slowest turns are those that read a long
+//! session back whole, and this has several short ones read back instead.
+//!
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
 
 use std::collections::BTreeSet;
@@ -26,6 +29,12 @@ const REUSED_DIVISOR: u64 = 2;
 /// Unread blocks count as older by this fraction of their age, since most conversations end after their first turn.
 const UNREAD_AGEING_DIVISOR: u64 = 3;
 
+/// A list's head is all but its last entries, which take this fraction of the memory.
+const TAIL_DIVISOR: u64 = 12;
+/// A head counts as this many times younger than it is. `journal/serving-more.md` has the measurements for both.
+const HEAD_AGEING_DIVISOR: u64 = 4;
+const QUEUES: usize = Queue::Unwritten as usize + 1;
+
 /// A handle on memory. Dropping it frees that memory, unless it is pinned.
 pub trait Payload {
     /// Follows the memory without keeping it.
@@ -39,6 +48,10 @@ pub trait Payload {
     }
     /// Whether somebody else holds it too, such as an engine's view or a transfer.
     fn is_pinned(&self) -> bool;
+    /// Whether it might be made smaller.
+    fn is_packable(&self) -> bool {
+        false
+    }
     /// Where it lies, if that is known.
     fn places(&self) -> Option<Vec<Range<u64>>> {
         None
@@ -97,6 +110,9 @@ pub struct Entry<P, T> {
     unbacked: u32,
     /// Uses since it became a spare.
     uses: u8,
+    is_head: bool,
+    /// Packing it has been tried, and gains nothing.
+    is_dense: bool,
 }
 
 /// How an entry came to be.
@@ -114,7 +130,10 @@ pub enum Origin {
 enum Queue {
     Spare,
     Replica,
-    /// It is kept like an only copy, but can be had again.
+    /// These four are kept like only copies, but can be had again.
+    PackableHead,
+    Packable,
+    BackedHead,
     Backed,
     Unread,
     Reused,
@@ -122,13 +141,15 @@ enum Queue {
     Unwritten,
 }
 
+const BACKED: [Queue; 4] = [Queue::PackableHead, Queue::Packable, Queue::BackedHead, Queue::Backed];
+
 /// Every entry.
 pub struct Table<P, T> {
     capacity_bytes: u64,
     entries: Vec<Option<Entry<P, T>>>,
     vacant: Vec<EntryId>,
-    queues: [BTreeSet<(u64, EntryId)>; 7],
-    queued_bytes: [u64; 7],
+    queues: [BTreeSet<(u64, EntryId)>; QUEUES],
+    queued_bytes: [u64; QUEUES],
     last_use: u64,
     /// How much has been put lately beyond what first reads account for.
     scanned_bytes: u64,
@@ -141,7 +162,7 @@ pub struct Table<P, T> {
 /// A position in the order of eviction.
 #[derive(Clone, Default)]
 pub(super) struct Cursor {
-    passed: [Option<(u64, EntryId)>; 7],
+    passed: [Option<(u64, EntryId)>; QUEUES],
     skips_only_copies: bool,
 }
 
@@ -180,6 +201,8 @@ impl<P: Payload, T> Table<P, T> {
             is_on_disk: false,
             unbacked: 0,
             uses: 0,
+            is_head: false,
+            is_dense: false,
         });
         id
     }
@@ -247,8 +270,13 @@ impl<P: Payload, T> Table<P, T> {
         usage: Use,
         session: Option<&SessionId>,
     ) {
-        let mut shared: Option<Arc<SessionId>> = None;
+        let (mut shared, mut later_bytes) = (None::<Arc<SessionId>>, 0);
         for id in reversed {
+            let is_head = later_bytes >= self.capacity_bytes / TAIL_DIVISOR;
+            later_bytes += self.get(id).bytes();
+            if is_head != self.get(id).is_head {
+                self.edit(id, |entry| entry.is_head = is_head);
+            }
             self.last_use += 1;
             let entry = self.entries[id.0 as usize].as_mut().expect("an entry outlives its references");
             entry.used = self.last_use;
@@ -368,7 +396,8 @@ impl<P: Payload, T> Table<P, T> {
         let mut oldest = |queue| self.oldest(queue, &Cursor::default());
         let only_copy =
             [Queue::Unread, Queue::Reused, Queue::Named].into_iter().filter_map(&mut oldest).min();
-        only_copy.is_some_and(|only_copy| oldest(Queue::Backed).is_none_or(|backed| only_copy < backed))
+        only_copy
+            .is_some_and(|only_copy| BACKED.into_iter().filter_map(oldest).all(|backed| only_copy < backed))
     }
 
     /// Whether there are only copies, and evicting `bytes` would reach none of a named session.
@@ -402,12 +431,35 @@ impl<P: Payload, T> Table<P, T> {
             age if queue == Unread => age + age / UNREAD_AGEING_DIVISOR,
             age => age,
         };
-        let (place, queue) =
+        let mut oldest = |queue| Some((self.oldest(queue, cursor)?, queue));
+        let backed = BACKED.map(&mut oldest).into_iter().flatten();
+        let (mut place, mut queue) =
             [&[Queue::Spare][..], &[Queue::Replica]].iter().chain(ranks).find_map(|rank| {
-                rank.iter().filter_map(|&queue| Some((self.oldest(queue, cursor)?, queue))).max_by_key(age)
+                let first =
+                    |&queue: &Queue| if queue == Backed { backed.clone().min() } else { oldest(queue) };
+                rank.iter().filter_map(first).max_by_key(age)
             })?;
+        // A head is spared only at the cost of what can be had again too.
+        if BACKED.contains(&queue) {
+            let is_head = |queue| matches!(queue, Queue::PackableHead | Queue::BackedHead);
+            (place, queue) =
+                backed.max_by_key(|it| age(it) * if is_head(it.1) { 1 } else { HEAD_AGEING_DIVISOR })?;
+        }
         cursor.passed[queue as usize] = Some(place);
         Some(place.1)
+    }
+
+    /// The next of the entries that could be packed, the least recently used first.
+    pub(super) fn next_packable(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
+        let oldest = |queue| Some((self.oldest(queue, cursor)?, queue));
+        let (place, queue) = [Queue::PackableHead, Queue::Packable].into_iter().filter_map(oldest).min()?;
+        cursor.passed[queue as usize] = Some(place);
+        Some(place.1)
+    }
+
+    /// Packing the entry gains nothing, so it is not tried again.
+    pub fn mark_dense(&mut self, id: EntryId) {
+        self.edit(id, |entry| entry.is_dense = true);
     }
 
     fn oldest(&mut self, queue: Queue, cursor: &Cursor) -> Option<(u64, EntryId)> {
@@ -499,6 +551,11 @@ impl<P: Payload, T> Entry<P, T> {
         self.payload.as_ref().is_some_and(P::is_pinned)
     }
 
+    /// Whether it may be packed, unless it is pinned.
+    pub fn is_packable(&self) -> bool {
+        matches!(self.queue(), Some(Queue::PackableHead | Queue::Packable))
+    }
+
     /// Whether evicting it may cost a recomputation.
     pub(super) fn is_only_copy(&self) -> bool {
         self.queue() > Some(Queue::Backed)
@@ -523,13 +580,22 @@ impl<P: Payload, T> Entry<P, T> {
     }
 
     fn queue(&self) -> Option<Queue> {
-        self.payload.as_ref()?;
+        // A chain is found by the keys of its resident blocks, so packing it would cost each of its turns a search.
+        let is_packable =
+            self.payload.as_ref()?.is_packable() && !self.is_dense && self.origin == Origin::Named;
         let is = |class: Class| self.references[class as usize] > 0;
         Some(match self.origin {
             _ if is(Class::Pinned) => return None,
             _ if self.is_abandoned && !is(Class::Unwritten) => Queue::Spare,
             _ if is(Class::Unwritten) => Queue::Unwritten,
-            _ if is(Class::Primary) && self.is_on_disk && self.unbacked == 0 => Queue::Backed,
+            _ if is(Class::Primary) && self.is_on_disk && self.unbacked == 0 => {
+                match (is_packable, self.is_head) {
+                    (true, true) => Queue::PackableHead,
+                    (true, false) => Queue::Packable,
+                    (false, true) => Queue::BackedHead,
+                    (false, false) => Queue::Backed,
+                }
+            }
             Origin::Named if is(Class::Primary) => Queue::Named,
             Origin::Unread if is(Class::Primary) => Queue::Unread,
             Origin::Reused if is(Class::Primary) => Queue::Reused,

@@ -17,6 +17,7 @@ mod keys;
 mod long_sessions;
 mod marks;
 mod overload;
+mod packing;
 mod parity;
 mod ranks;
 mod recovered;

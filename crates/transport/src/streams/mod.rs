@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use tracing::{debug, warn};
 
 use self::framed::Framed;
-pub use self::packed::PACKED_PIECE_BYTES;
+pub use self::packed::{PACKED_PIECE_BYTES, pack_pieces, unpack_pieces};
 use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};

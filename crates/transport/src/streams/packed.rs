@@ -26,26 +26,9 @@ impl Stream {
         parts: impl IntoIterator<Item = &'a [u8]>,
         urgency: Urgency,
     ) -> io::Result<()> {
-        let (mut piece, mut room) =
-            (Vec::with_capacity(max_packed_bytes(PACKED_PIECE_BYTES)), PACKED_PIECE_BYTES);
-        let mut write = |piece: &[u8]| {
-            let length = (piece.len() as u32).to_le_bytes();
-            let length = if piece.is_empty() { &[][..] } else { &length };
+        pack_pieces(parts, |[length, piece]| {
             self.write_all_vectored([std::mem::take(&mut prefix), length, piece], urgency)
-        };
-        for mut part in parts {
-            while !part.is_empty() {
-                let (now, later) = part.split_at(part.len().min(room));
-                pack(now, &mut piece);
-                (part, room) = (later, room - now.len());
-                if room == 0 {
-                    write(&piece)?;
-                    piece.clear();
-                    room = PACKED_PIECE_BYTES;
-                }
-            }
-        }
-        write(&piece)
+        })
     }
 
     /// Fills `raw` from a packed payload: with all that is left of it, or with a multiple of [`PACKED_PIECE_BYTES`].
@@ -56,7 +39,7 @@ impl Stream {
         urgency: Urgency,
         mut arrived: impl FnMut(usize),
     ) -> io::Result<()> {
-        let mut read = |mut gap: &mut [u8]| {
+        let read = |mut gap: &mut [u8]| {
             while !gap.is_empty() {
                 let count = self.read(gap, urgency)?;
                 arrived(count);
@@ -64,20 +47,51 @@ impl Stream {
             }
             io::Result::Ok(())
         };
-        for raw in raw.chunks_mut(PACKED_PIECE_BYTES) {
-            let mut length = [0; size_of::<u32>()];
-            read(&mut length)?;
-            let length = u32::from_le_bytes(length) as usize;
-            // At worst every byte was a part of its own.
-            if length > raw.len() * max_packed_bytes(1) {
-                return Err(invalid_data("a packed piece is too long"));
-            }
-            PIECE.with_borrow_mut(|piece| {
-                piece.resize(piece.len().max(length), 0);
-                read(&mut piece[..length])?;
-                io::Result::Ok(unpack(&piece[..length], raw)?)
-            })?;
-        }
-        Ok(())
+        unpack_pieces(raw, read)
     }
+}
+
+/// Packs `parts` as one payload, and gives `write` the length and the frames of each piece. Both may be empty at the end.
+pub fn pack_pieces<'a>(
+    parts: impl IntoIterator<Item = &'a [u8]>,
+    mut write: impl FnMut([&[u8]; 2]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut piece, mut room) =
+        (Vec::with_capacity(max_packed_bytes(PACKED_PIECE_BYTES)), PACKED_PIECE_BYTES);
+    let mut write = |piece: &[u8]| {
+        let length = (piece.len() as u32).to_le_bytes();
+        write([if piece.is_empty() { &[] } else { &length }, piece])
+    };
+    for mut part in parts {
+        while !part.is_empty() {
+            let (now, later) = part.split_at(part.len().min(room));
+            pack(now, &mut piece);
+            (part, room) = (later, room - now.len());
+            if room == 0 {
+                write(&piece)?;
+                piece.clear();
+                room = PACKED_PIECE_BYTES;
+            }
+        }
+    }
+    write(&piece)
+}
+
+/// As [`Stream::read_packed`], for a payload whose next bytes `read` gives.
+pub fn unpack_pieces(raw: &mut [u8], mut read: impl FnMut(&mut [u8]) -> io::Result<()>) -> io::Result<()> {
+    for raw in raw.chunks_mut(PACKED_PIECE_BYTES) {
+        let mut length = [0; size_of::<u32>()];
+        read(&mut length)?;
+        let length = u32::from_le_bytes(length) as usize;
+        // At worst every byte was a part of its own.
+        if length > raw.len() * max_packed_bytes(1) {
+            return Err(invalid_data("a packed piece is too long"));
+        }
+        PIECE.with_borrow_mut(|piece| {
+            piece.resize(piece.len().max(length), 0);
+            read(&mut piece[..length])?;
+            io::Result::Ok(unpack(&piece[..length], raw)?)
+        })?;
+    }
+    Ok(())
 }

@@ -14,7 +14,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
 use super::{Errand, Moves, Report, explain, silent};
-use crate::sessions::holdings::{Tiers, is_resident};
+use crate::sessions::holdings::{Tiers, is_in_memory};
 use crate::store::Purpose;
 
 /// Besides the home, only so many of the latest holders are asked. Earlier ones have mostly evicted their spares.
@@ -67,7 +67,7 @@ impl Moves {
 
     pub(super) fn bytes_in_memory(&self, id: &SessionId, incarnation: Stamp, blocks: u32) -> u64 {
         let bytes = self.sessions.holdings.with_copy(id, |copy| {
-            let here = copy.prefix(blocks).zip(copy.chunks()).filter(|(_, held)| is_resident(held));
+            let here = copy.prefix(blocks).zip(copy.chunks()).filter(|(_, held)| is_in_memory(held));
             (copy.handle().incarnation == incarnation).then(|| here.map(|(it, _)| u64::from(it.bytes)).sum())
         });
         bytes.flatten().unwrap_or(0)

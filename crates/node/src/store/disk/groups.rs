@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_packing::Codes;
 use tensorkeel_core::{ChunkRef, DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
+use tensorkeel_packing::Codes;
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{
     Condition, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, provisional_group, ring_from,

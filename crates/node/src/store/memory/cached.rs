@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
-use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId, Stripe};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, KeyId, Namespace, SessionId, Stripe};
 use tensorkeel_memory::{Chunk, footprint};
 use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Use};
 
@@ -66,8 +66,11 @@ impl Memory {
         to: Option<Namespace>,
     ) {
         tag.keyed_in = to;
-        let chunk = content.take().and_then(|content| content.chunk().cloned());
-        *content = chunk.map(|chunk| Content::of(chunk, entry, tag, &self.keys));
+        if let Some(chunk) = content.as_ref().and_then(Content::chunk).cloned() {
+            // The old keys leave the index first.
+            *content = None;
+            *content = Some(Content::of(chunk, entry, tag, &self.keys));
+        }
     }
 
     /// Keeps `chunk`, if anything refers to it.
@@ -163,13 +166,25 @@ impl Memory {
 
     /// The chunk, if it is here and will stay until it is evicted.
     pub(crate) fn kept(&self, chunk: ChunkId) -> Option<Chunk> {
-        self.residency
-            .borrow()
-            .table
-            .get(*self.entries.borrow().get(&chunk)?)
-            .payload()?
-            .sound_chunk()
-            .cloned()
+        self.with_content(chunk, |content| content.sound_chunk().cloned())
+    }
+
+    /// Whether a chunk of this size is kept, packed or not.
+    pub(crate) fn keeps(&self, chunk: ChunkId, bytes: u32) -> bool {
+        self.with_content(chunk, Content::chunk_bytes) == Some(bytes)
+    }
+
+    /// The blocks of a chunk that is kept, packed or not.
+    pub(crate) fn kept_blocks(&self, chunk: ChunkId) -> Option<Vec<BlockInfo>> {
+        self.with_content(chunk, Content::blocks)
+    }
+
+    pub(super) fn with_content<T>(
+        &self,
+        chunk: ChunkId,
+        look: impl FnOnce(&Content) -> Option<T>,
+    ) -> Option<T> {
+        look(self.residency.borrow().table.get(*self.entries.borrow().get(&chunk)?).payload()?)
     }
 
     /// Whether a pinned session that is at home here lists a chunk.
@@ -243,7 +258,12 @@ impl Cached {
         self.memory.residency.borrow().table.get(self.entry).payload()?.sound_chunk().cloned()
     }
 
-    /// Whether it is in memory.
+    /// The size of the chunk, if it is in memory and sound, packed or not.
+    pub(crate) fn kept_bytes(&self) -> Option<u32> {
+        self.memory.residency.borrow().table.get(self.entry).payload()?.chunk_bytes()
+    }
+
+    /// Whether it is in memory, and not packed.
     pub fn is_resident(&self) -> bool {
         let residency = self.memory.residency.borrow();
         let content = residency.table.get(self.entry).payload();

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tensorkeel_core::{ChunkId, KeyId, Namespace, Stripe};
-use tensorkeel_memory::{Chunk, WeakChunk};
+use tensorkeel_core::{BlockInfo, ChunkId, KeyId, Namespace, Stripe};
+use tensorkeel_memory::{Chunk, PackedChunk, WeakChunk};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{EntryId, Payload};
 
@@ -41,6 +41,7 @@ pub(super) struct Tag {
 pub(super) enum Content {
     Chunk(Chunk),
     Indexed(Box<Indexed>),
+    Packed(Arc<PackedChunk>),
     /// A shard of weights, and its size.
     Weights(Box<(Arc<dyn Any>, u64)>),
 }
@@ -91,8 +92,22 @@ impl Content {
         match self {
             Self::Chunk(chunk) => Some(chunk),
             Self::Indexed(indexed) => Some(&indexed.chunk),
-            Self::Weights(_) => None,
+            Self::Packed(_) | Self::Weights(_) => None,
         }
+    }
+
+    pub(super) fn packed(&self) -> Option<&Arc<PackedChunk>> {
+        if let Self::Packed(packed) = self { Some(packed) } else { None }
+    }
+
+    /// The size of the chunk, packed or not, unless it has rotted.
+    pub(super) fn chunk_bytes(&self) -> Option<u32> {
+        self.sound_chunk().map(Chunk::bytes).or_else(|| Some(self.packed()?.whole().bytes))
+    }
+
+    /// Its blocks, likewise.
+    pub(super) fn blocks(&self) -> Option<Vec<BlockInfo>> {
+        self.sound_chunk().map(Chunk::infos).or_else(|| Some(self.packed()?.blocks().to_vec()))
     }
 }
 
@@ -102,30 +117,36 @@ impl Payload for Content {
     fn bytes(&self) -> u64 {
         match self {
             Self::Weights(shard) => shard.1,
+            Self::Packed(packed) => packed.footprint(),
             _ => self.chunk().map_or(0, Chunk::footprint),
         }
     }
 
     fn quota_bytes(&self) -> u64 {
-        self.chunk().map_or(0, |chunk| chunk.bytes().into())
+        self.chunk().map(Chunk::bytes).or_else(|| Some(self.packed()?.whole().bytes)).unwrap_or(0).into()
+    }
+
+    fn is_packable(&self) -> bool {
+        matches!(self, Self::Chunk(_))
     }
 
     fn is_pinned(&self) -> bool {
         match self {
             Self::Weights(shard) => Arc::strong_count(&shard.0) > 1,
+            Self::Packed(packed) => Arc::strong_count(packed) > 1,
             _ => self.chunk().is_some_and(Chunk::is_shared),
         }
     }
 
     fn places(&self) -> Option<Vec<Range<u64>>> {
-        self.chunk().map(|chunk| chunk.places().collect())
+        self.chunk().map(|chunk| chunk.places().collect()).or_else(|| Some(self.packed()?.places().collect()))
     }
 
     fn compact(&mut self) -> u64 {
         match self {
             Self::Chunk(chunk) => chunk.repack(),
             Self::Indexed(indexed) => indexed.chunk.repack(),
-            Self::Weights(_) => 0,
+            Self::Packed(_) | Self::Weights(_) => 0,
         }
     }
 

@@ -5,6 +5,7 @@
 mod abandoned;
 mod cached;
 mod content;
+mod packing;
 mod quotas;
 mod reads;
 mod sealing;
@@ -56,6 +57,8 @@ pub struct Memory {
     is_serving_waiters: Cell<bool>,
     released: Arc<Notify>,
     acted: Notify,
+    /// Memory has been reserved, so there may be something to pack.
+    may_pack: Notify,
     unannounced: Notify,
     admission_changed: Notify,
     views_may_follow: Notify,
@@ -136,6 +139,7 @@ impl Memory {
             is_serving_waiters,
             released,
             acted,
+            may_pack: Notify::new(),
             unannounced,
             verifying: tokio::sync::Mutex::default(),
             damaged_chunks: Cell::new(0),
@@ -252,6 +256,9 @@ impl Memory {
         let request = Request { shape, while_held: need.while_held, obstacle: Cell::new(Full::Index), reply };
         let since = need.since.map(|since| self.clock.time(since));
         self.drive(|residency, now| residency.reserve_since(now, since.unwrap_or(now), request, claim));
+        if self.bytes_to_pack() > 0 {
+            self.may_pack.notify_one();
+        }
         let outcome = match (outcome.try_recv(), need.deadline) {
             (Ok(outcome), _) => Some(outcome),
             (Err(_), Some(deadline)) => timeout_at(deadline, outcome).await.ok().and_then(Result::ok),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Changes, HeldChunk, WatchCursor, WatchRequest};
-use tensorkeel_core::{Key, Namespace, NodeId};
+use tensorkeel_core::{Namespace, NodeId};
 use tensorkeel_protocol::residency::Entry;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -65,8 +65,7 @@ impl Watches {
 fn held(entry: &Entry<Content, Tag>, namespace: &Namespace) -> Option<HeldChunk> {
     entry.session().filter(|session| session.namespace == *namespace)?;
     let (id, tier) = (entry.tag.chunk?, entry.tier()?);
-    let keys = entry.payload().and_then(Content::chunk).into_iter().flat_map(|chunk| chunk.keys_from(0));
-    let keys = keys.map(|key| Key::new(key).expect("it was a key when it was sealed"));
+    let keys = entry.payload().and_then(Content::blocks).into_iter().flatten().map(|block| block.key);
     Some(HeldChunk { id, tier, keys: keys.collect() })
 }
 
@@ -74,7 +73,7 @@ fn held(entry: &Entry<Content, Tag>, namespace: &Namespace) -> Option<HeldChunk>
 mod tests {
     use std::sync::Arc;
 
-    use tensorkeel_core::{BlockInfo, Incarnation, Name, NodeKey, SessionId, Version};
+    use tensorkeel_core::{BlockInfo, Incarnation, Key, Name, NodeKey, SessionId, Version};
     use tensorkeel_memory::Arena;
     use tensorkeel_protocol::residency::Class;
     use tokio::task::LocalSet;

@@ -31,7 +31,7 @@ impl Manifests {
     pub(in crate::store) fn start(links: Rc<Links>, memory: Rc<Memory>, fetcher: Rc<Fetcher>) -> Self {
         let (calls, own) = (Calls::new(links, Channel::Manifests), memory.clone());
         calls.serve(move |chunks: Vec<ChunkId>, _| {
-            let describe = |id| own.kept(id).map(|chunk| chunk.infos()).unwrap_or_default();
+            let describe = |id| own.kept_blocks(id).unwrap_or_default();
             std::future::ready(Ok(chunks.into_iter().take(MAX_CHUNKS).map(describe).collect()))
         });
         Self { memory, fetcher, calls }
@@ -39,7 +39,7 @@ impl Manifests {
 
     /// The blocks of each chunk that is here or that one of its sources has.
     pub(in crate::store) async fn ask(&self, wants: &[Want]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let here = |want: &Want| Some(self.memory.kept(want.chunk.id)?.infos().into());
+        let here = |want: &Want| Some(self.memory.kept_blocks(want.chunk.id)?.into());
         let mut found: Vec<Option<Arc<[BlockInfo]>>> = wants.iter().map(here).collect();
         // Nearly always the first source has it. If not, the others are asked all at once.
         for ranks in [0..1, 1..usize::MAX] {

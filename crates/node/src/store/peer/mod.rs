@@ -215,6 +215,7 @@ impl Fetcher {
             }
             Message::Corrupt(chunk) => {
                 // If it has rotted here, this node must stop saying that it has it, or others would wait for it for ever.
+                self.memory.discard_packed(chunk);
                 let chunk = self.memory.arena().get(chunk);
                 chunk.into_iter().for_each(|chunk| drop(spawn_blocking(move || chunk.verify())));
             }

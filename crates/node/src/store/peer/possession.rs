@@ -58,10 +58,10 @@ impl Possessions {
         let (calls, promises) = (Calls::new(links, Channel::Possession), fetcher.promises().clone());
         calls.serve(move |chunks: Question, _| {
             // If an engine has lied about versions, a chunk may have a namesake of another size, which no fetch accepts.
-            let possession = |(id, bytes)| match memory.kept(id).filter(|chunk| chunk.bytes() == bytes) {
-                Some(_) => Possession::Has,
-                None if promises.is_pending(id) => Possession::Unknown,
-                None => Possession::Lacks,
+            let possession = |(id, bytes)| match memory.keeps(id, bytes) {
+                true => Possession::Has,
+                false if promises.is_pending(id) => Possession::Unknown,
+                false => Possession::Lacks,
             };
             std::future::ready(Ok(chunks.into_iter().take(MAX_CHUNKS).map(possession).collect()))
         });

@@ -27,7 +27,7 @@ pub(super) fn describe(
 ) -> impl Iterator<Item = Vec<Description>> {
     let mut room = if with_bytes { MAX_INLINE_BYTES } else { 0 };
     let mut describe = move |&id: &ChunkId| {
-        let chunk = arena.get(id);
+        let (chunk, packed) = arena.get_either(id);
         let mut bytes = Vec::new();
         if let Some(chunk) = &chunk
             && let Some(left) = room.checked_sub(chunk.bytes().into())
@@ -38,7 +38,11 @@ pub(super) fn describe(
         }
         Description {
             chunk: id,
-            blocks: chunk.as_ref().map(Chunk::infos).unwrap_or_default(),
+            blocks: chunk
+                .as_ref()
+                .map(Chunk::infos)
+                .or_else(|| Some(packed?.blocks().to_vec()))
+                .unwrap_or_default(),
             bytes: bytes.into(),
             referral: None,
         }
@@ -63,7 +67,8 @@ pub(super) fn send_chunks(
     }
     // In this order, a chunk that is sealed meanwhile is found one way or the other.
     let arriving = Vec::from_iter(chunks.iter().map(|&id| offers.made_to(receiver, id)));
-    let chunks = Arc::new(Vec::from_iter(chunks.into_iter().map(|id| arena.get(id))));
+    let (chunks, packed): (Vec<_>, Vec<_>) = chunks.into_iter().map(|id| arena.get_either(id)).collect();
+    let chunks = Arc::new(chunks);
     let (held, mut room) = (held.into_iter().chain(repeat(None)), MAX_CUT_BYTES);
     let complement = |(chunk, held): (&Option<Chunk>, Option<_>)| {
         let (chunk, held) = chunk.as_ref().zip(held)?;
@@ -77,6 +82,9 @@ pub(super) fn send_chunks(
     let length = |index: usize| match (&chunks[index], &arriving[index], &complements[index]) {
         (Some(chunk), _, Some(_)) => Ok(Length { bytes: chunk.bytes(), form: Form::Complement }),
         (Some(chunk), ..) => Ok(Length { bytes: chunk.bytes(), form: form_of(stream, chunk.blocks()) }),
+        _ if let Some(packed) = &packed[index] => {
+            Ok(Length { bytes: packed.whole().bytes, form: Form::Packed })
+        }
         (None, Some(partial), _) => {
             Ok(Length { bytes: partial.bytes() as u32, form: Form::Arriving { is_packed } })
         }
@@ -96,6 +104,7 @@ pub(super) fn send_chunks(
         match (&chunks[index], &arriving[index], &complements[index]) {
             (.., Some(complement)) => stream.write_all_vectored(complement.parts(), urgency)?,
             (Some(chunk), ..) => stream.write_packed(&[], chunk.blocks(), urgency)?,
+            _ if let Some(packed) = &packed[index] => stream.write_all_vectored(packed.parts(), urgency)?,
             (None, Some(partial), _) => send_arriving(stream, partial, is_packed, urgency)?,
             (None, None, _) => {}
         }

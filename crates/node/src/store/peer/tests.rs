@@ -1,6 +1,7 @@
 //! Fetches between nodes that share a process, over real sockets.
 
 mod chains;
+mod packed;
 
 use std::time::Duration;
 
