@@ -1,4 +1,4 @@
-# A fork is evicted although other hosts are empty (open)
+# A fork is evicted although other hosts are empty
 
 **How it shows.** Three hosts of 64 MiB, with no disks and no fault. A session of 40 MiB is forked and then read. Another session appends 36 MiB on that host.
 The parent moves, the append waits 4 s, and the fork is left with 28 of its 40 blocks. A standby can hide that. A parent does not move either if a fork has read its blocks last and was then freed.
@@ -12,6 +12,11 @@ Every round asks for the same session again, and none for the one that has to le
 Another tester then gave one prompt 1,500 forks. Each round moved one fork for the whole prompt and freed only its tail, so the sessions that would have freed memory got no turn.
 About 450 forks lost blocks in 4 of 4 runs, where none had before. A real fix must move all that share a chunk together, or none.
 
-**Test.** `known_issues/fork-is-evicted-beside-empty-hosts.py`.
+**Fix.** Once a session has left, or turns out to be gone, the node looks in its copies for the idle sessions that list the chunks which count for it. They follow it to the same target, within the same migration.
+The target has those chunks by then, so each brings only its own. Together they may bring no more than they free, and more than 256 all stay, which leaves the 1,500 forks as they were.
 
-**Cost.** Those blocks are computed again, unless the drives have them.
+Planning every round from the copies was the alternative. It would walk all of a node's lists in each round, and `Residency` would have to know sessions.
+
+**Tests.** `crates/simcluster/tests/stories/room.rs`, with the 1,500 forks.
+
+**Cost.** A migration looks at the first chunk of each session on its node. A prompt with more than 256 forks on one host still does not move.

@@ -45,8 +45,8 @@ pub(crate) struct Unsent {
     are_in_place: bool,
     /// That of the handle which they change, if any.
     length: Option<Arc<Length>>,
-    /// They need no memory, because an earlier call has stored them.
-    are_resident: bool,
+    /// So many of the first need no memory, because an earlier call has stored them.
+    repeated: usize,
 }
 
 impl Unsent {
@@ -65,7 +65,7 @@ impl Unsent {
             copies: 0,
             are_in_place: false,
             length: None,
-            are_resident: false,
+            repeated: 0,
         })
     }
 
@@ -84,9 +84,15 @@ impl Unsent {
         Self { length: Some(length), ..self }
     }
 
-    /// The same blocks, of which only the versions are sent.
-    pub(crate) fn repeated(&self) -> Self {
-        Self { are_resident: true, ..self.clone() }
+    /// The same blocks, of whose first `count` only the versions are sent.
+    pub(crate) fn repeating(&self, count: u32) -> Self {
+        Self { repeated: self.blocks.len().min(count as usize), ..self.clone() }
+    }
+
+    /// The key and the length of each block that would be copied, unless others precede them.
+    pub(crate) fn outline(&self) -> Vec<(Key, u32)> {
+        let blocks = self.blocks.iter().filter(|_| !self.are_in_place);
+        blocks.map(|(key, data)| (key.clone(), data.len() as u32)).collect()
     }
 
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.
@@ -105,10 +111,12 @@ impl Unsent {
         if are_in_place && originals.iter().any(|view| !Arc::ptr_eq(view.pin().0, &connection)) {
             return Err(Error::Miss("the node has restarted since blocks were found by their keys".into()));
         }
-        let (mut new, draft) = if self.are_resident {
-            let hashing = tokio::task::spawn_blocking(move || self.resident());
-            (deadline.bound("checking blocks", outcome_of(hashing)).await?, None)
-        } else if self.bytes <= MAX_INLINE_BYTES && !are_in_place {
+        let repeated = match self.repeated {
+            0 => Vec::new(),
+            _ => deadline.bound("checking blocks", outcome_of(self.hash_repeated())).await?,
+        };
+        let is_inline = self.blocks.is_empty() || self.bytes <= MAX_INLINE_BYTES && repeated.is_empty();
+        let (mut new, draft) = if is_inline && !are_in_place {
             (self.inline(), None)
         } else {
             let draft = Draft::reserve(connection.clone(), self, session, deadline).await?;
@@ -125,6 +133,10 @@ impl Unsent {
                     None => Payload::Resident(spans),
                 },
             };
+        }
+        if !repeated.is_empty() {
+            let payload = Payload::Repeated(repeated.len() as u32, new.draft());
+            new = NewBlocks { blocks: [repeated, new.blocks].concat(), payload };
         }
         let versions = Vec::from_iter(new.blocks.iter().map(|block| block.version));
         if let Some((view, position)) = first_changed(&originals, &versions[..copies]) {
@@ -143,12 +155,16 @@ impl Unsent {
         })
     }
 
-    fn resident(self) -> NewBlocks {
-        let blocks = self.blocks.into_iter().map(|(key, data)| {
-            let version = Version::of(&self.namespace, key.as_bytes(), &data);
+    /// Takes the repeated blocks out, and begins to compute their versions.
+    fn hash_repeated(&mut self) -> tokio::task::JoinHandle<Vec<BlockInfo>> {
+        let (blocks, namespace) =
+            (Vec::from_iter(self.blocks.drain(..self.repeated)), self.namespace.clone());
+        self.bytes -= blocks.iter().map(|(_, data)| data.len()).sum::<usize>();
+        let infos = blocks.into_iter().map(move |(key, data)| {
+            let version = Version::of(&namespace, key.as_bytes(), &data);
             BlockInfo { key, len: data.len() as u32, version }
         });
-        NewBlocks { blocks: blocks.collect(), payload: Payload::Resident(Vec::new()) }
+        tokio::task::spawn_blocking(|| infos.collect())
     }
 
     fn inline(self) -> NewBlocks {

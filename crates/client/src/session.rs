@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Append, Certainty, FetchLimit, Handle, JointWrite, Part, Rank, Request, Response, SessionRequest,
+    Append, Certainty, FetchLimit, Handle, JointWrite, Outline, Overlap, Part, Rank, Request, Response,
+    SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
 
@@ -283,19 +284,34 @@ impl Session {
         };
         let unsent = unsent.changing(self.shared.length.clone());
         let (len, certainty) = self.shared.length.get();
-        let repeat = (is_alone && (at < len || certainty != Certainty::Exact)).then(|| unsent.repeated());
+        let overlap = match at < len || certainty != Certainty::Exact {
+            true => Box::pin(self.overlap(at, &unsent, deadline)).await?,
+            false => Overlap::default(),
+        };
         let send = |unsent: Unsent| unsent.send(connection.clone(), deadline, Some(session.clone()), request);
-        let (versions, response) = match (send(unsent).await, repeat) {
-            // What takes the room may be these very blocks.
-            (Err(full @ Error::Full(_)), Some(repeat)) => match Box::pin(send(repeat)).await {
-                Err(Error::Full(_)) => Err(full),
-                outcome => outcome,
-            },
-            (outcome, _) => outcome,
+        // A second copy of these very blocks might not fit, or would evict others for nothing.
+        let repeat = match overlap.repeated {
+            0 => None,
+            count => Some(Box::pin(send(unsent.repeating(count))).await),
+        };
+        let (versions, response) = match repeat {
+            None | Some(Err(Error::Miss(_))) => send(unsent).await,
+            Some(outcome) => outcome,
         }?;
         let after = answered!(response, Response::Session(handle) => handle)?;
         self.shared.length.confirm(after.len);
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })
+    }
+
+    /// How `unsent` would lie over the blocks from `at` on. A rank has only a part of each, and so cannot tell.
+    pub(crate) async fn overlap(&self, at: u32, unsent: &Unsent, deadline: Deadline) -> Result<Overlap> {
+        let (session, blocks, state) = (self.shared.id.clone(), unsent.outline(), self.client.state);
+        if blocks.is_empty() || self.client.part != Part::WHOLE {
+            return Ok(Overlap::default());
+        }
+        let request = Request::Session(SessionRequest::Overlap(Outline { session, at, blocks, state }));
+        let response = self.client.connection(deadline).await?.call(request, Effect::Reads, deadline).await?;
+        answered!(response, Response::Overlap(overlap) => overlap)
     }
 }
 

@@ -103,6 +103,9 @@ impl Turns {
             SessionRequest::Prepare(session, on) => {
                 self.moves.prepare(session, &on, deadline).await.map(done)
             }
+            SessionRequest::Overlap(outline) => {
+                Box::pin(sessions.overlap(outline, deadline)).await.map(Response::Overlap)
+            }
             SessionRequest::IsDown(slot) => Ok(Response::IsDown(self.directory.is_down(slot))),
             SessionRequest::ResolveStale(name, query, limit) => {
                 let session = SessionId { name, namespace: query.namespace.clone() };

@@ -19,8 +19,8 @@ pub use self::stream::TurnStream;
 use crate::connection::Effect;
 use crate::keys::fitting;
 use crate::payload::Unsent;
-use crate::session::Position;
 use crate::{Blocks, Cache, Session};
+use crate::session::{Committed, Position};
 
 /// How often the node is asked about a shard that keeps a call waiting.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -341,6 +341,9 @@ impl Turn {
                 match send(unsent(blocks)?.copied_from(found.clone(), rejoining)).await {
                     // The originals are pinned, so there may never be room for their copies.
                     Err(Error::Full(_)) if rejoining > 0 => {}
+                    Err(full @ Error::Full(_)) => {
+                        return Box::pin(self.cut_first(session, at, unsent(new.to_vec())?, full)).await;
+                    }
                     outcome => return outcome,
                 }
             }
@@ -348,6 +351,20 @@ impl Turn {
         };
         let committed = self.cache.unless_down(self.id.slot(), append).await?;
         Ok(committed.map(|committed| committed.accept().split_off(rejoining)))
+    }
+
+    /// Replaces in two commits, if the blocks that go are what keeps the new ones out for ever. Otherwise it stays `full`.
+    async fn cut_first(&self, session: &Session, at: u32, new: Unsent, full: Error) -> Result<Committed> {
+        if at >= session.len()
+            || !session.overlap(at, &new, self.cache.client.deadline()).await.is_ok_and(|it| it.needs_cut)
+        {
+            return Err(full);
+        }
+        session.truncate(at).await?;
+        // No error may say any more that nothing was changed.
+        let doubt =
+            |error: Error| if error.is_retryable() { Error::Unconfirmed(error.to_string()) } else { error };
+        session.send(Position::Replacing(at), new).await.map_err(doubt)
     }
 
     fn found_by_keys_before(&self, at: u32) -> Result<Vec<(Key, Bytes)>> {

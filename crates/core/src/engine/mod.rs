@@ -37,7 +37,7 @@ pub use operator::{
 pub use part::{Destination, JointRequest, JointWrite, MAX_RANKS, Opening, Part, RankGroup, Search};
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;
-pub use session::{Append, Certainty, Fork, Handle, SessionRequest};
+pub use session::{Append, Certainty, Fork, Handle, Outline, Overlap, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
@@ -269,6 +269,8 @@ pub enum Response {
     KnownRuns(u32),
     /// What a turn would cost on each node.
     Costs(Box<TurnCosts>),
+    /// What an append could do without.
+    Overlap(Overlap),
 }
 
 /// New blocks on their way from an engine.
@@ -285,6 +287,7 @@ impl NewBlocks {
     pub fn draft(&self) -> Option<DraftId> {
         match self.payload {
             Payload::Draft(draft) | Payload::Pinned(_, draft) => Some(draft),
+            Payload::Repeated(_, draft) => draft,
             Payload::Inline(_) | Payload::Resident(_) => None,
         }
     }
@@ -306,8 +309,10 @@ pub enum Payload {
     Draft(DraftId),
     /// The first blocks lie in these views of the caller, in their order, and it has checked them. The others are in the draft.
     Pinned(Vec<(PinId, Span)>, DraftId),
-    /// As `Pinned`, but the others were stored by an earlier call and need no room. It is `Full` unless they are still in memory.
+    /// As `Pinned`, but there are no others.
     Resident(Vec<(PinId, Span)>),
+    /// So many of the first were stored by an earlier call, and the others are in the draft. It is a miss unless those are still in memory.
+    Repeated(u32, Option<DraftId>),
 }
 
 /// Consecutive blocks in shared memory, pinned until [`Request::Release`] or the engine's death.

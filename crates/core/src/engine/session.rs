@@ -84,6 +84,8 @@ pub enum SessionRequest {
     Costs(SessionId),
     /// Has the named node fetch the session for a turn that is about to come, and answers once it has.
     Prepare(SessionId, Name),
+    /// Answers what an append over listed blocks could do without. It waits for the session's earlier changes.
+    Overlap(Outline),
 }
 
 impl SessionRequest {
@@ -109,6 +111,7 @@ impl SessionRequest {
             | Self::Free(session, _)
             | Self::Home(session)
             | Self::Costs(session)
+            | Self::Overlap(Outline { session, .. })
             | Self::Prepare(session, _)
             | Self::Move { session, .. }
             | Self::Prefetch { session, .. } => session.is_reserved().then(|| session.clone()),
@@ -158,6 +161,28 @@ pub struct Append {
     /// The id of its call, which the node fills in.
     #[serde(skip)]
     pub call: u64,
+}
+
+/// An [`Append`] whose blocks have yet to be hashed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The session.
+    pub session: SessionId,
+    /// The position of the first new block.
+    pub at: u32,
+    /// The key and the length of each.
+    pub blocks: Vec<(Key, u32)>,
+    /// See [`Append::state`].
+    pub state: u32,
+}
+
+/// How an [`Outline`] lies over what its session has in memory. It is a hint: the append itself checks everything.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overlap {
+    /// So many of its first blocks seem to stand there already.
+    pub repeated: u32,
+    /// The new blocks can never fit beside those that they replace, and would without them.
+    pub needs_cut: bool,
 }
 
 /// A new session that shares another's first blocks.

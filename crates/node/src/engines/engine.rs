@@ -238,8 +238,10 @@ impl Engine {
         let pinned = self.pinned_parts(namespace, &new)?;
         let rest = &new.blocks[pinned.iter().map(|(_, blocks)| blocks.len()).sum()..];
         let (resident, rest) = match new.payload {
-            Payload::Resident(_) => {
-                (Box::pin(self.resident(namespace, rest, state, deadline)).await?, &[][..])
+            Payload::Repeated(count, _) => {
+                let (repeated, rest) = rest.split_at(rest.len().min(count as usize));
+                let state = state.saturating_sub(rest.len() as u32);
+                (Box::pin(self.resident(namespace, repeated, state, deadline)).await?, rest)
             }
             _ => (Vec::new(), rest),
         };
@@ -265,7 +267,7 @@ impl Engine {
         state: u32,
         deadline: Instant,
     ) -> Result<Vec<Chunk>> {
-        let absent = || Error::Full("the blocks are not in memory, and there is no room for them".into());
+        let absent = || Error::Miss("the blocks that were to be repeated are not in memory".into());
         let find = |blocks: &[BlockInfo]| {
             let chunk = self.memory.kept(ChunkId::of(blocks.iter().map(|block| block.version)));
             chunk.filter(|chunk| chunk.is_laid_out_as(namespace, blocks)).ok_or_else(absent)
@@ -447,8 +449,15 @@ impl Engine {
     ) -> Result<(Draft, Allowance)> {
         let lens: Vec<u32> = blocks.iter().map(|block| block.len).collect();
         let draft = match payload {
-            Payload::Draft(id) | Payload::Pinned(_, id) => self.take_draft(*id, &lens)?,
-            Payload::Resident(_) => self.new_draft(&[], session, deadline).await?,
+            Payload::Draft(id) | Payload::Pinned(_, id) | Payload::Repeated(_, Some(id)) => {
+                self.take_draft(*id, &lens)?
+            }
+            Payload::Resident(_) | Payload::Repeated(_, None) if blocks.is_empty() => {
+                self.new_draft(&[], session, deadline).await?
+            }
+            Payload::Resident(_) | Payload::Repeated(_, None) => {
+                return Err(Error::Invalid("some blocks came without bytes".into()));
+            }
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
                 // First, so that other namespaces lose nothing to a call that its quota refuses.
@@ -548,7 +557,7 @@ fn check_lens(lens: &[u32]) -> Result<()> {
 }
 
 /// The next turn can then replace the last `state` blocks without cutting a chunk.
-fn split_before_state(blocks: &[BlockInfo], state: u32) -> impl Iterator<Item = &[BlockInfo]> {
+pub(crate) fn split_before_state(blocks: &[BlockInfo], state: u32) -> impl Iterator<Item = &[BlockInfo]> {
     let (blocks, state) = blocks.split_at(blocks.len().saturating_sub(state as usize));
     split_into_chunks(blocks).chain(split_into_chunks(state))
 }

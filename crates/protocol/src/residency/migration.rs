@@ -43,6 +43,8 @@ const MAX_CANDIDATES: usize = 256;
 const CANDIDATES_DIVISOR: u64 = 4;
 const MAX_SCANNED_ENTRIES: usize = 16_384;
 const MAX_REFUSED: usize = 256;
+/// More sessions than this could not all move within a reservation's wait.
+const MAX_FOLLOWERS: usize = 256;
 
 /// The round under way, and what the last one showed.
 pub(super) struct Migration {
@@ -83,6 +85,16 @@ pub(super) enum Growth {
     Awaited,
     /// Another reservation waits too, and may evict the session.
     Contested,
+}
+
+/// A session that lists chunks which count for another, which is about to move.
+pub struct Sharer<S> {
+    /// The session.
+    pub session: S,
+    /// Those chunks.
+    pub shared_bytes: u64,
+    /// The chunks that count for itself.
+    pub own_bytes: u64,
 }
 
 /// A session with only copies here.
@@ -312,6 +324,19 @@ impl Migration {
     pub(super) fn relax(&mut self) {
         self.refused.clear();
     }
+}
+
+/// Those of `sharers` that move along, so that the shared chunks are freed.
+///
+/// Together they bring no more than those chunks. One with more of its own gets a move of its own when its turn comes.
+pub fn followers<S>(mut sharers: Vec<Sharer<S>>) -> impl Iterator<Item = S> {
+    let shared_bytes = sharers.iter().map(|it| it.shared_bytes).max();
+    let mut budget = shared_bytes.filter(|_| sharers.len() <= MAX_FOLLOWERS);
+    sharers.sort_by_key(|it| it.own_bytes);
+    sharers.into_iter().map_while(move |it| {
+        budget = budget?.checked_sub(it.own_bytes);
+        budget.and(Some(it.session))
+    })
 }
 
 /// The sessions whose only copies would be evicted next, and apart from them those of the busiest quarter.

@@ -26,6 +26,7 @@ use std::time::Duration;
 pub use admission::{Admission, Demand, TicketId};
 use compaction::Compaction;
 use migration::{Growth, Migration};
+pub use migration::{Sharer, followers};
 use packing::ReadBack;
 pub use quota::{Excess, Shed};
 use table::Cursor;

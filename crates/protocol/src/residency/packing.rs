@@ -2,7 +2,7 @@
 //!
 //! A packed session costs its next turn processor time. So a node keeps only as much packed as it has lately read back from
 //! the drives: none while its sessions fit, and most of its memory once they are well beyond it.
-//! Only what the drives have too is packed, so nothing is lost if it cannot be unpacked.
+//! Only what the drives have too is packed, so they stand in if it cannot be unpacked.
 
 use std::time::Duration;
 

@@ -557,7 +557,7 @@ impl<P: Payload, T> Entry<P, T> {
     }
 
     /// Whether evicting it may cost a recomputation.
-    pub(super) fn is_only_copy(&self) -> bool {
+    pub fn is_only_copy(&self) -> bool {
         self.queue() > Some(Queue::Backed)
     }
 

@@ -21,6 +21,7 @@ mod packing;
 mod parity;
 mod ranks;
 mod recovered;
+mod room;
 mod routing;
 mod scale;
 mod seats;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashMapExt};
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, KeyId, Namespace, SessionId, Stripe};
 use tensorkeel_memory::{Chunk, footprint};
-use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Use};
+use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Payload, Use};
 
 use super::Memory;
 use super::content::{Content, Tag};
@@ -283,6 +283,19 @@ impl Cached {
     /// Whether anything else refers to it.
     pub(crate) fn is_shared(&self) -> bool {
         self.memory.residency.borrow().table.get(self.entry).references() > 1
+    }
+
+    /// Whether dropping it would free memory.
+    pub(crate) fn is_sole_user(&self) -> bool {
+        let residency = self.memory.residency.borrow();
+        !self.is_shared() && residency.table.get(self.entry).payload().is_some_and(|it| !it.is_pinned())
+    }
+
+    /// Whether it is an only copy that counts for `session`, since that has used it last.
+    pub(crate) fn counts_for(&self, session: &SessionId) -> bool {
+        let residency = self.memory.residency.borrow();
+        let entry = residency.table.get(self.entry);
+        entry.is_only_copy() && entry.session().is_some_and(|last| **last == *session)
     }
 
     /// Its entry, unless `session` has used it last and nothing else refers to it.
