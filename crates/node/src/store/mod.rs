@@ -27,7 +27,7 @@ use std::time::Duration;
 use tensorkeel_catalog::{Catalog, Joined};
 use tensorkeel_core::engine::{FetchLimit, MAX_DISK_KEYS_CHUNKS};
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Namespace, NodeId};
-use tensorkeel_transport::{Transport, Urgency};
+use tensorkeel_transport::{Packing, Transport, Urgency};
 use tokio::time::{Instant, timeout_at};
 
 pub use self::arrival::{Arrival, FetchError};
@@ -89,7 +89,9 @@ impl Store {
             Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
         fetcher.use_own_fragments(disks.own_fragments());
         let unpacking = Unpacking::new(memory.clone(), fetcher.clone(), config.processors.max(1));
-        memory.start_packing(config.processors.div_ceil(2));
+        if config.packing != Packing::Never {
+            memory.start_packing(config.processors.div_ceil(2));
+        }
         Ok(Rc::new(Self { memory, fetcher, manifests, possessions, disks, promises, unpacking }))
     }
 

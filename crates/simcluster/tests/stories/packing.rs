@@ -68,6 +68,8 @@ fn packed_sessions_count_for_their_namespace_until_they_are_freed() {
             sim.cache(0).free(&session.to_string()).await?;
         }
 
-        sim.eventually(async || Ok(ensure!(sim.client(0).status().await?.used_bytes == 0))).await
+        sim.rest(1).await;
+        assert_eq!(sim.client(0).status().await?.used_bytes, 0);
+        Ok(())
     });
 }
