@@ -19,8 +19,8 @@ pub use self::stream::TurnStream;
 use crate::connection::Effect;
 use crate::keys::fitting;
 use crate::payload::Unsent;
-use crate::{Blocks, Cache, Session};
 use crate::session::{Committed, Position};
+use crate::{Blocks, Cache, Session};
 
 /// How often the node is asked about a shard that keeps a call waiting.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);

@@ -19,7 +19,6 @@ use tokio::sync::Notify;
 use super::arrival::{Arrival, FetchError, Promise};
 use super::incoming::IncomingChunk;
 use super::{Memory, Need, Purpose};
-use crate::clock::Clock;
 
 /// One promise for each chunk, however many want it.
 pub(super) struct Promises {
@@ -27,7 +26,6 @@ pub(super) struct Promises {
     pending: RefCell<HashMap<ChunkId, Pending>>,
     /// Those of them that are urgent.
     backlog: RefCell<Backlog>,
-    clock: Clock,
     /// The chunks that the disk tier has yet to hear of.
     for_disk: RefCell<Vec<ChunkRef>>,
     has_some_for_disk: Notify,
@@ -58,7 +56,7 @@ impl Promises {
     pub(super) fn new(memory: Rc<Memory>, link_bytes_per_s: Option<u64>) -> Rc<Self> {
         let (pending, for_disk, has_some_for_disk) = Default::default();
         let backlog = RefCell::new(Backlog::new(link_bytes_per_s));
-        Rc::new(Self { memory, pending, backlog, clock: Clock::start(), for_disk, has_some_for_disk })
+        Rc::new(Self { memory, pending, backlog, for_disk, has_some_for_disk })
     }
 
     /// See [`Backlog::admit`]. Each chunk comes with the blocks that it saves.
@@ -73,12 +71,12 @@ impl Promises {
             blocks,
             fetch: pending.get(&chunk.id).and_then(|it| Some(it.fetch?.0)),
         });
-        self.backlog.borrow_mut().admit(self.clock.now(), &Vec::from_iter(absent), limit)
+        self.backlog.borrow().admit(&Vec::from_iter(absent), limit)
     }
 
     /// See [`Backlog::time_to_fetch`].
     pub(super) fn time_to_fetch(&self, more_bytes: u64) -> Duration {
-        self.backlog.borrow_mut().time_to_fetch(self.clock.now(), more_bytes)
+        self.backlog.borrow().time_to_fetch(more_bytes)
     }
 
     /// A name for the chunks that one caller is about to [expect](Self::expect).
@@ -114,7 +112,7 @@ impl Promises {
         (pending.urgency, pending.peers_may_have) = (urgency.min(pending.urgency), true);
         if urgency == Urgency::Turn && pending.fetch.is_none() {
             pending.fetch = Some((fetch, chunk.bytes.into()));
-            self.backlog.borrow_mut().add(self.clock.now(), fetch, chunk.bytes.into());
+            self.backlog.borrow_mut().add(fetch, chunk.bytes.into());
         }
         pending.promise.arrival(purpose.is_turn())
     }
@@ -142,7 +140,7 @@ impl Promises {
     pub(super) fn is_wanted(&self, chunk: ChunkId) -> bool {
         let is_abandoned = self.pending.borrow().get(&chunk).is_some_and(|it| it.promise.is_abandoned());
         if is_abandoned && !self.memory.is_wanted(chunk) {
-            self.remove(chunk, false);
+            self.remove(chunk);
         }
         self.is_pending(chunk)
     }
@@ -178,7 +176,7 @@ impl Promises {
         {
             self.memory.note_read_back(arrived.bytes());
         }
-        if let Some(promise) = self.remove(chunk, result.is_ok()) {
+        if let Some(promise) = self.remove(chunk) {
             // An engine may have written the same chunk here in the meantime.
             let result = result.or_else(|error| self.memory.arena().get(chunk).ok_or(error));
             result.iter().for_each(|chunk| self.memory.admit(chunk));
@@ -213,10 +211,10 @@ impl Promises {
         self.for_disk.take()
     }
 
-    fn remove(&self, chunk: ChunkId, has_arrived: bool) -> Option<Promise> {
+    fn remove(&self, chunk: ChunkId) -> Option<Promise> {
         let Pending { promise, fetch, .. } = self.pending.borrow_mut().remove(&chunk)?;
         if let Some((fetch, bytes)) = fetch {
-            self.backlog.borrow_mut().remove(self.clock.now(), fetch, bytes, has_arrived);
+            self.backlog.borrow_mut().remove(fetch, bytes);
         }
         Some(promise)
     }
