@@ -103,7 +103,10 @@ impl Fetcher {
             workers: WorkerPool::new(limits.lanes, links.id().key.0 as usize),
             referrals: RefCell::default(),
             forwarding,
-            promises: Promises::new(memory.clone(), links.bytes_per_s()),
+            promises: Promises::new(
+                memory.clone(),
+                links.bytes_per_s().map(|rate| rate.saturating_mul(links.rails() as u64)),
+            ),
             links,
             streams,
             memory,

@@ -1,0 +1,63 @@
+# Serving more
+
+`workday` had its knee between 1.25 and 1.5 times its load, where active sessions outgrow memory. Twice the load made twelve times the reads.
+
+*The model* is the throwaway one of [routing by cost](routing-by-cost.md), as a mean of three seeds. *The simulator* ran the real nodes in virtual time, where processors cost nothing,
+on the first 70 s of seed 1 at a quarter of the size.
+
+## Idle sessions, packed
+
+| in the model, tail in ms | as it was | with 1.3 times the memory |
+|---|---|---|
+| the trace's router | 380 | 327 |
+| the same at load 1.5 | 2,555 | 672 |
+| the picker | 192 | 141 |
+| the picker at load 2, with twice the drives | 1,795 | 308 |
+
+| option | |
+|---|---|
+| Pack at every append | Each turn of every workload would pay for unpacking |
+| Pack instead of evicting, always | Memory that is full of finished sessions gains nothing, and pays all the same |
+| **Pack as much as was lately read back** | Built. It needs no setting, and a node whose sessions fit packs nothing |
+| Keep the packed bytes on the heap | They would be outside `memory` |
+| Unpack for a peer, and pack again for the link | Needless: they are kept in the stream's own form |
+| Pack chains and only copies too | A chain is found by its resident keys. An only copy that had rotted would be found out late |
+
+Most code treats a packed chunk as one that is only on the drives, which is always safe. Only what asks "is it in memory?" was told: admission, drains, and the freeing of idle records.
+
+**Two wrong guesses.** A story in which a host goes round 19 sessions with room for 16 gained nothing at all.
+
+- We first blamed holes: 44 KiB of packed bytes in the hole of a 64 KiB block leave 20 that nothing fits. What is less than a block is now reserved in powers of two. That alone changed nothing.
+- Packing began only when a 32nd of memory was left. A fetch takes more than that at once, so eviction made its room, and took the chunks that had just been packed, as the idlest.
+  Packing now begins at a quarter, and the host holds all 19.
+
+## Heads last
+
+A long session costs its turn the link's time for all that was evicted. Keeping its head trades one slow turn for several quick ones.
+
+| in the model, with the picker | tail, ms | blocks read back, millions |
+|---|---|---|
+| least recently used | 192 | 1.54 |
+| all but the last 3,000 blocks age a quarter as fast | 165 | 1.67 |
+| all but the last 2,000 | 150 | 1.80 |
+| the same, a sixteenth as fast | 140 | 2.60 |
+
+A twelfth of memory is 2,400 blocks there. With the trace's router the gain is small, 380 to 366, since moves make that tail.
+A head is spared only at the cost of what the drives have too, and never of an only copy.
+
+## Shedding
+
+A node foresaw a miss from the rate of its last second of fetching. One small fetch behind busy drives makes that rate tiny, and the next long session was then missed whole and at once.
+
+| load 1.5 in the simulator | tail, ms | of that, in the resolve | missed | read, GiB |
+|---|---|---|---|---|
+| as it was | 5,251 | 469 | 1.35% | 21.7 |
+| without that foresight | 4,372 | 973 | 0.93% | 21.5 |
+| with it, packing and heads last | 1,841 | 567 | 0.24% | 14.9 |
+
+So the measured rate is gone, and only a link's cap sheds ahead of time. The price is that a hopeless fetch now waits for its limit before it misses.
+
+## Reserving late
+
+Nothing had to change. A transfer reserves for its own chunks as it starts, a read from the drives once its fragments have come, and a turn that waits for its ticket pins nothing.
+What held memory for long was fetches that shared a link equally, and links now serve the oldest long fetch first.
