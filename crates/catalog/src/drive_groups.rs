@@ -7,6 +7,12 @@ use crate::keys::{decode, encode};
 use crate::{Catalog, Result};
 
 impl Catalog {
+    /// The group of `stripe` as it stands.
+    pub async fn drive_group(&self, stripe: Stripe) -> Result<DriveGroup> {
+        let reply = self.transact(vec![Op::get(self.keys.drive_group(stripe))]).await?;
+        reply.records.last().map_or(Ok(deleted_by(reply.revision)), group_in)
+    }
+
     /// Records `group`, or deletes the record if that has no holders, unless it has changed since `group.epoch`.
     /// Returns the group as it stands afterwards.
     pub async fn swap_drive_group(&self, stripe: Stripe, group: &DriveGroup) -> Result<DriveGroup> {

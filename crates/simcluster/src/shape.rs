@@ -1,5 +1,7 @@
 //! What a simulated cluster is made of.
 
+use std::collections::BTreeMap;
+
 /// What a simulated cluster is made of.
 #[derive(Debug, Clone)]
 pub struct Shape {
@@ -11,6 +13,8 @@ pub struct Shape {
     pub drives: usize,
     /// The size of each host's cache, on all its drives together.
     pub disk_bytes: u64,
+    /// The hosts that have another size, each with that.
+    pub other_disk_bytes: BTreeMap<usize, u64>,
     /// Hosts are dealt to this many racks in turn. Zero sets none.
     pub racks: usize,
     /// More flags of `tensorkeel node`.
@@ -25,6 +29,7 @@ impl Shape {
             memory_bytes: 8 << 20,
             drives: 0,
             disk_bytes: 128 << 20,
+            other_disk_bytes: BTreeMap::new(),
             racks: 0,
             node_args: Vec::new(),
         }

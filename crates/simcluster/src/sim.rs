@@ -195,7 +195,7 @@ impl Sim {
     }
 
     fn spawn(&self, index: usize) {
-        let (Shape { hosts, memory_bytes, drives, disk_bytes, racks, node_args }, name) =
+        let (Shape { hosts, memory_bytes, drives, disk_bytes, other_disk_bytes, racks, node_args }, name) =
             (&self.shape, self.name(index));
         let (host, directory) = (self.host(index), self.data_dir(index));
         let mut args = format!(
@@ -205,6 +205,7 @@ impl Sim {
             endpoints(self.etcd_host).join(","),
         );
         if *drives > 0 {
+            let disk_bytes = other_disk_bytes.get(&index).unwrap_or(disk_bytes);
             let directories = Vec::from_iter((0..*drives).map(|drive| format!("{directory}/cache/{drive}")));
             args += &format!(" --cache-disk={disk_bytes} --cache-dirs={}", directories.join(","));
         }

@@ -68,6 +68,8 @@ pub enum Fill {
 pub struct Report {
     /// The state of the drives.
     pub condition: Condition,
+    /// Their size, or zero if none is open.
+    pub capacity_bytes: u64,
     /// Changes when fragments have become unreadable, or readable again.
     pub losses: u32,
     /// The longest that most of a few writes in a row have taken lately.
@@ -109,18 +111,18 @@ impl Health {
 
     /// That of `member`, which is pinged from now on.
     pub fn standing(&mut self, now: Time, member: &Member) -> Standing {
-        let new = |useless_since| Seen {
+        let new = |useless_since, capacity_bytes| Seen {
             id: member.id,
-            report: Report::default(),
+            report: Report { capacity_bytes, ..Report::default() },
             unanswered: 0,
             unasked: 0,
             rests: 0,
             useless_since,
         };
-        let seen = self.nodes.entry(member.id.key).or_insert_with(|| new(None));
+        let seen = self.nodes.entry(member.id.key).or_insert_with(|| new(None, 0));
         if seen.id != member.id {
             // A node that keeps restarting must not stay in its groups by that.
-            *seen = new(seen.useless_since);
+            *seen = new(seen.useless_since, seen.report.capacity_bytes);
         }
         seen.unasked = 0;
         // The mark stands for the first of the pings that were left out.
@@ -178,7 +180,9 @@ impl Health {
     pub fn heard(&mut self, node: NodeId, report: Report) -> bool {
         let Some(seen) = self.nodes.get_mut(&node.key).filter(|seen| seen.id == node) else { return false };
         let is_back = seen.unanswered > 1 || seen.report.condition == Condition::Opening;
-        (seen.report, seen.unanswered) = (report, 0);
+        let capacity_bytes =
+            Some(report.capacity_bytes).filter(|it| *it > 0).unwrap_or(seen.report.capacity_bytes);
+        (seen.report, seen.unanswered) = (Report { capacity_bytes, ..report }, 0);
         let is_well =
             matches!(seen.report.condition, Condition::Working(_)) && seen.report.write_time < STRAGGLER_TIME;
         seen.rests = if is_well && !is_back { WATCHED_RESTS } else { 0 };
@@ -199,6 +203,11 @@ impl Health {
     pub fn report_if_present(&self, node: NodeId) -> Option<&Report> {
         let seen = self.seen(node).filter(|seen| seen.unanswered <= ABSENT_PINGS)?;
         Some(&seen.report).filter(|it| it.condition != Condition::Opening)
+    }
+
+    /// The size of the drives that `node` has last had open, in any life. So a restart changes no group.
+    pub fn capacity_bytes(&self, node: NodeKey) -> Option<u64> {
+        self.nodes.get(&node).map(|seen| seen.report.capacity_bytes).filter(|it| *it > 0)
     }
 
     /// Whether `node` is known to take no fragment now.

@@ -2,6 +2,7 @@
 //!
 //! Each node with drives founds one group: itself and the next hosts on the ring, with the racks taking turns. So a host is
 //! in about as many groups as a group has holders, and a join or a loss changes one place in each of those.
+//! A group's holders get equal shares, so a host counts as further away the smaller its drives are, and is in fewer groups.
 //! A holder keeps its place for as long as it stays, so only the fragments of that one place move.
 
 use std::collections::BTreeSet;
@@ -24,6 +25,8 @@ pub struct Planner<'a> {
     pub wanted: Option<Layout>,
     /// It is asked only about members that matter to the group.
     pub standing: &'a dyn Fn(&Member) -> Standing,
+    /// The size of a member's drives, if that is known.
+    pub capacity_bytes: &'a dyn Fn(&Member) -> Option<u64>,
 }
 
 /// The stripe whose group `founder` founds.
@@ -48,7 +51,8 @@ pub fn layout_of(group: &DriveGroup) -> Option<Layout> {
 
 /// What stands for the group of a stripe that has no record. It names all that a release without groups may have written to.
 pub fn provisional_group(topology: &Topology, wanted: Option<Layout>, stripe: Stripe) -> DriveGroup {
-    let planner = Planner { topology, wanted, standing: &|_| Standing::Up(Fill::Low) };
+    let planner =
+        Planner { topology, wanted, standing: &|_| Standing::Up(Fill::Low), capacity_bytes: &|_| None };
     let mut group = planner.plan(stripe, &DriveGroup::default());
     let mut near = Vec::from_iter(ring_from(topology, stripe).filter(|it| !is_leaving(it)).take(HORIZON));
     if near.is_empty() {
@@ -146,23 +150,40 @@ impl Planner<'_> {
             !is_leaving(it)
                 && !matches!((self.standing)(it), Standing::Out | Standing::Gone | Standing::Driveless)
         };
-        let (widest, mut places) = (self.widest(), 0);
-        let [mut good, mut full, mut away] = [const { Vec::<&Member>::new() }; 3];
+        let [mut near, mut full, mut away] = [const { Vec::<&Member>::new() }; 3];
         for member in one_a_host(ring_from(self.topology, stripe).filter(can_hold)).take(HORIZON) {
             match (self.standing)(member) {
                 Standing::Up(Fill::Full) if !group.names(member.id.key) => full.push(member),
                 Standing::Away if !group.holders.contains(&member.id.key) => away.push(member),
                 _ => {
-                    let in_rack = good.iter().filter(|it| it.shares_rack_with(member)).count();
-                    places += usize::from(in_rack < widest.parity().max(1));
-                    good.push(member);
+                    near.push(member);
+                    if near.len() >= self.widest().fragments().len() && self.suffice(&near) {
+                        break;
+                    }
                 }
             }
-            if places == widest.fragments().len() {
-                break;
-            }
         }
-        [good, full, away].concat()
+        self.by_distance(&near).into_iter().map(|(_, it)| it).chain(full).chain(away).collect()
+    }
+
+    /// Each of `near` with its place among them, divided by its share of the largest drives. The nearest is first.
+    fn by_distance<'m>(&self, near: &[&'m Member]) -> Vec<(f64, &'m Member)> {
+        let largest = near.iter().filter_map(|it| (self.capacity_bytes)(it)).max().unwrap_or(1);
+        let share = |member| (self.capacity_bytes)(member).unwrap_or(largest) as f64 / largest as f64;
+        let mut ranked =
+            Vec::from_iter(near.iter().zip(1..).map(|(it, at)| (f64::from(at) / share(it), *it)));
+        ranked.sort_by(|one, other| one.0.total_cmp(&other.0));
+        ranked
+    }
+
+    /// Whether the widest layout has its places among those of `near` that no further host of their sizes would displace.
+    fn suffice(&self, near: &[&Member]) -> bool {
+        let (widest, mut sure) = (self.widest(), self.by_distance(near));
+        sure.retain(|(distance, _)| *distance <= (near.len() + 1) as f64);
+        let earlier_in_rack =
+            |at: usize| sure[..at].iter().filter(|it| it.1.shares_rack_with(sure[at].1)).count();
+        (0..sure.len()).filter(|at| earlier_in_rack(*at) < widest.parity().max(1)).count()
+            >= widest.fragments().len()
     }
 
     fn widest(&self) -> Layout {

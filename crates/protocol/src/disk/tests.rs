@@ -75,7 +75,12 @@ mod stripes {
                 true => Standing::Out,
                 false => Standing::Up(Fill::Low),
             };
-            let planner = Planner { topology: &topology, wanted: usual.parse().ok(), standing: &standing };
+            let planner = Planner {
+                topology: &topology,
+                wanted: usual.parse().ok(),
+                standing: &standing,
+                capacity_bytes: &|_| None,
+            };
             Vec::from_iter(
                 planner.plan(stripe, &Default::default()).holders.iter().map(|it| (it.0 >> 40) - 1),
             )

@@ -233,3 +233,55 @@ fn a_slow_drive_holds_up_no_writer_and_gets_its_fragments_later() {
         Ok(())
     });
 }
+
+#[test]
+fn hosts_with_small_drives_evict_nothing_while_the_others_have_room() {
+    story(async || {
+        let other_disk_bytes = BTreeMap::from([(1, 4 << 20), (2, 4 << 20)]);
+        let shape = Shape { memory_bytes: 32 << 20, other_disk_bytes, ..Shape::with_drives(6) };
+        let sim = Sim::start(shape.arg("--lease=2s")).await;
+        sim.eventually(async || (records(&sim).await?.len() == 6).then_some(()).context("not yet")).await?;
+        sim.rest(1).await;
+
+        for (agent, (key, _)) in blocks(0..48).into_iter().enumerate() {
+            let bytes = Vec::<u8>::from_iter(rand::random_iter().take(1 << 19));
+            sim.cache(agent % 6)
+                .open(&format!("agent-{agent}"))
+                .await?
+                .append(vec![(key, bytes.into())])
+                .await?;
+        }
+
+        sim.rest(20).await;
+        assert_eq!(holders(&sim).await?.values().sum::<u64>(), 4 * 48);
+        Ok(())
+    });
+}
+
+#[test]
+fn without_etcd_a_lost_holder_is_replaced_and_a_reader_finds_the_new_one() {
+    story(async || {
+        let sim = with_a_session(Shape::with_drives(7)).await?;
+        let first = comes_to(&sim, 4).await?;
+        sim.flush_memory().await?;
+        let owner = sim.owner_of("agent", 0).await?;
+        let lost = Vec::from_iter(first.iter().copied().filter(|it| *it != owner));
+        sim.etcd().pause();
+
+        sim.lose_power(lost[0]);
+        sim.rest(50).await;
+        let second = comes_to(&sim, 4).await?;
+        sim.set_all_drives(lost[1], Some(DriveFault::Failed));
+
+        let reader = sim.running().into_iter().find(|it| !second.contains(it)).context("there are seven")?;
+        assert_eq!(
+            sim.eventually(async || Ok(sim.cache(reader).read("agent").await?.len() as u64)).await?,
+            BLOCKS
+        );
+        sim.set_all_drives(lost[1], None);
+        sim.etcd().resume();
+        sim.restart(lost[0]);
+        sim.eventually(async || (comes_to(&sim, 4).await? == first).then_some(()).context("it is elsewhere"))
+            .await
+    });
+}

@@ -1,4 +1,7 @@
 //! The groups' records as this node knows them, and the [`Health`] of their nodes.
+//!
+//! While the metadata store is down, a node goes by an *interim* group in place of a record whose holder is gone. That has
+//! the record's epoch and layout, and names all of its nodes. Nodes may differ on it, so nothing is erased on its word.
 
 use std::cell::{Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +12,8 @@ use tensorkeel_core::{ChunkRef, DriveGroup, Incarnation, Member, NodeId, NodeKey
 use tensorkeel_packing::Codes;
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{
-    Condition, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, provisional_group, ring_from,
-    stripe_of,
+    Condition, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, layout_of, provisional_group,
+    ring_from, stripe_of,
 };
 use tokio::sync::watch;
 
@@ -32,6 +35,7 @@ pub(super) struct Groups {
     wanted: Option<Layout>,
     directory: Rc<Directory>,
     records: RefCell<BTreeMap<Stripe, Rc<DriveGroup>>>,
+    interim: RefCell<BTreeMap<Stripe, Rc<DriveGroup>>>,
     /// The stripes whose records name this node.
     named: RefCell<BTreeSet<Stripe>>,
 }
@@ -53,8 +57,10 @@ impl Groups {
         grace: Duration,
         directory: Rc<Directory>,
     ) -> Rc<Self> {
-        let (health, (changed, records, named)) = (RefCell::new(Health::new(grace)), Default::default());
-        let this = Rc::new(Self { me, clock, codes, health, changed, wanted, directory, records, named });
+        let (health, (changed, records, interim, named)) =
+            (RefCell::new(Health::new(grace)), Default::default());
+        let this =
+            Rc::new(Self { me, clock, codes, health, changed, wanted, directory, records, interim, named });
         let changed = this.changed.clone();
         this.directory.listen(move |news| {
             if matches!(news, News::Members) {
@@ -75,6 +81,7 @@ impl Groups {
         let concerns_me = self.named.borrow_mut().remove(&stripe) || group.names(self.me.key);
         self.named.borrow_mut().extend(group.names(self.me.key).then_some(stripe));
         self.records.borrow_mut().insert(stripe, Rc::new(group));
+        self.interim.borrow_mut().remove(&stripe);
         if concerns_me {
             self.changed.send_replace(());
         }
@@ -85,9 +92,34 @@ impl Groups {
         self.records.borrow().get(&stripe).filter(|it| !it.holders.is_empty()).cloned()
     }
 
+    /// What stands in for that record, if anything.
+    pub(super) fn interim(&self, stripe: Stripe) -> Option<Rc<DriveGroup>> {
+        self.interim.borrow().get(&stripe).cloned()
+    }
+
+    /// Until its record changes, this node goes by the holders of `group` if it has planned them, and asks its nodes in any case.
+    pub(super) fn learn_interim(&self, stripe: Stripe, group: &DriveGroup, is_own: bool) {
+        let Some(known) = self.in_force(stripe).filter(|it| it.epoch == group.epoch) else { return };
+        let mut next = DriveGroup { previous: Vec::new(), ..DriveGroup::clone(&known) };
+        if is_own && layout_of(group) == layout_of(&known) {
+            next.holders.clone_from(&group.holders);
+        }
+        for node in known.nodes().chain(group.nodes()) {
+            next.previous.extend((!next.names(node)).then_some(node));
+        }
+        if next != *known {
+            self.interim.borrow_mut().insert(stripe, Rc::new(next));
+        }
+    }
+
+    /// The interim group, or else the recorded one.
+    pub(super) fn in_force(&self, stripe: Stripe) -> Option<Rc<DriveGroup>> {
+        self.interim(stripe).or_else(|| self.recorded(stripe))
+    }
+
     /// The same, or else the [`provisional_group`].
     pub(super) fn of(&self, stripe: Stripe) -> Rc<DriveGroup> {
-        self.recorded(stripe)
+        self.in_force(stripe)
             .unwrap_or_else(|| Rc::new(provisional_group(&self.topology(), self.wanted, stripe)))
     }
 
@@ -149,8 +181,14 @@ impl Groups {
     }
 
     pub(super) fn plan(&self, stripe: Stripe, group: &DriveGroup) -> DriveGroup {
-        Planner { topology: &self.topology(), wanted: self.wanted, standing: &|it| self.standing(it) }
-            .plan(stripe, group)
+        let capacity_bytes = &|it: &Member| self.health.borrow().capacity_bytes(it.id.key);
+        Planner {
+            topology: &self.topology(),
+            wanted: self.wanted,
+            standing: &|it| self.standing(it),
+            capacity_bytes,
+        }
+        .plan(stripe, group)
     }
 
     /// Whether the founder of `stripe` is still a member. Otherwise its group gets no new chunks, and ends with its last.

@@ -101,19 +101,27 @@ impl Locator {
                 }
                 let (holdings, group) =
                     (holder.locate(stripe, chunks, count), locator.groups.recorded(stripe));
+                let interim = locator.groups.interim(stripe).map(|it| (stripe, Rc::unwrap_or_clone(it)));
                 let epoch = group.as_ref().map_or(0, |it| it.epoch);
                 let later = group.filter(|_| epoch > known).map(Rc::unwrap_or_clone);
                 locator.links.send(
                     from,
                     Channel::Fragments,
-                    &Message::Located { search, holdings, epoch, later: later.map(|it| (stripe, it)) },
+                    &Message::Located {
+                        search,
+                        holdings,
+                        epoch,
+                        later: later.map(|it| (stripe, it)),
+                        interim,
+                    },
                 );
             }
-            Message::Located { search, holdings, epoch, later } => {
+            Message::Located { search, holdings, epoch, later, interim } => {
                 if !holdings.may_grow {
                     locator.has_started(from);
                 }
                 later.into_iter().for_each(|(stripe, group)| locator.groups.learn(stripe, group));
+                interim.inspect(|(stripe, group)| locator.groups.learn_interim(*stripe, group, false));
                 locator
                     .searches
                     .borrow()
@@ -160,7 +168,9 @@ impl Locator {
                 let (begun, group) = (self.clock.now(), self.groups.of(stripe));
                 let search = self.search(stripe, &group, chunks, goal, scope).await;
                 // Fragments may have moved to holders that were not asked.
-                if self.groups.epoch(stripe) > group.epoch && !search.has_found_all() && goal != Goal::Census
+                if !search.has_found_all()
+                    && goal != Goal::Census
+                    && self.groups.in_force(stripe).is_some_and(|it| it != group)
                 {
                     continue;
                 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::{DriveGroup, NodeKey, Stripe};
-use tensorkeel_protocol::disk::{PING_INTERVAL, Standing, stripe_of};
+use tensorkeel_protocol::disk::{PING_INTERVAL, Standing, layout_of, stripe_of};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tracing::{debug, info};
@@ -48,6 +48,7 @@ impl Planning {
                     self.groups.changed.send_replace(());
                 }
                 join_all(changes.iter().map(|(stripe, group)| self.record(*stripe, group))).await;
+                self.replace_without_a_record().await;
             }
             self.groups.until_next_look(&mut changed).await;
         }
@@ -56,7 +57,7 @@ impl Planning {
     /// What this node would record for `stripe`, unless that is recorded already.
     fn change(&self, stripe: Stripe) -> Option<DriveGroup> {
         let (groups, me) = (&self.groups, self.groups.me.key);
-        let group = groups.of(stripe);
+        let group = groups.recorded(stripe).unwrap_or_else(|| groups.of(stripe));
         let standings = Vec::from_iter(group.nodes().filter_map(|it| Some((it, groups.standing_of(it)?))));
         let first = standings.iter().find(|(_, it)| matches!(it, Standing::Up(_) | Standing::Unknown));
         let has_none = |node: &NodeKey| {
@@ -86,6 +87,25 @@ impl Planning {
             next.previous.retain(|it| *it != me);
         }
         (next != *group || is_new && !next.holders.is_empty()).then_some(next)
+    }
+
+    /// While the metadata store does not answer, each node of a group replaces the holders that are gone for itself.
+    async fn replace_without_a_record(&self) {
+        let groups = &self.groups;
+        let plan = |stripe| {
+            let group = groups.in_force(stripe)?;
+            let has_lost = group.holders.iter().any(|it| groups.standing_of(*it) == Some(Standing::Gone));
+            let next = has_lost.then(|| groups.plan(stripe, &group))?;
+            (next.holders != group.holders && layout_of(&next) == layout_of(&group)).then_some((stripe, next))
+        };
+        let plans = || groups.concerns().into_iter().filter_map(plan);
+        let Some((stripe, _)) = plans().next() else { return };
+        if self.catalog.drive_group(stripe).await.is_err() {
+            for (stripe, group) in plans() {
+                info!(?stripe, holders = ?group.holders, "other hosts stand in until the group can be recorded");
+                groups.learn_interim(stripe, &group, true);
+            }
+        }
     }
 
     async fn record(&self, stripe: Stripe, group: &DriveGroup) {

@@ -32,6 +32,8 @@ pub(super) enum Message {
         epoch: u64,
         /// The group, if that is later than the asker's. So a reader needs no metadata store to follow fragments.
         later: Option<(Stripe, DriveGroup)>,
+        /// What stands in for it at the holder, while it cannot be recorded.
+        interim: Option<(Stripe, DriveGroup)>,
     },
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),

@@ -31,7 +31,7 @@ fn drain(topology: &mut Topology, number: u64) {
 fn plan(topology: &Topology, group: &DriveGroup, others: &[(u64, Standing)]) -> DriveGroup {
     let standing =
         |member: &Member| others.iter().find(|(it, _)| node(*it) == member.id).map_or(UP, |it| it.1);
-    let planner = Planner { topology, wanted: None, standing: &standing };
+    let planner = Planner { topology, wanted: None, standing: &standing, capacity_bytes: &|_| None };
     let next = planner.plan(stripe_of(node(0).key), group);
     assert_eq!(planner.plan(stripe_of(node(0).key), &next), next, "a plan stands");
     next
@@ -74,6 +74,19 @@ fn a_holder_that_is_out_or_drained_gives_up_only_its_own_place() {
     }
     drain(&mut topology, 0);
     assert_eq!(shown(&plan(&topology, &group, &[])), "3 of [4, 1, 2, 3] after [0]");
+}
+
+#[test]
+fn a_host_is_in_as_many_groups_as_the_size_of_its_drives_is_worth() {
+    let (topology, odd) = (hosts(&".".repeat(40)), node(20));
+    let groups_of = |size| {
+        let capacity_bytes = &|member: &Member| Some(if member.id == odd { size } else { 100 });
+        let planner = Planner { topology: &topology, wanted: None, standing: &|_| UP, capacity_bytes };
+        let plan = |founder| planner.plan(stripe_of(node(founder).key), &DriveGroup::default());
+        (0..40).filter(|founder| plan(*founder).holders.contains(&odd.key)).count()
+    };
+
+    assert_eq!([5, 25, 50, 75, 95, 100, 105].map(groups_of), [0, 2, 4, 6, 8, 8, 8]);
 }
 
 #[test]

@@ -133,6 +133,7 @@ impl Holder {
         let fill = Fill::of(usage.used_bytes + state.last_write_bytes, usage.capacity_bytes)
             .max(state.quotas.fill(&state.inventory));
         Report {
+            capacity_bytes: usage.capacity_bytes,
             write_time: state.write_time(self.clock.now()),
             condition: if is_short || hung >= self.drive_count {
                 Condition::Failed

@@ -83,6 +83,8 @@ struct Kept {
 /// A group as it has just answered.
 struct Survey {
     epoch: u64,
+    /// Its holders are the record's. Only then may anything be erased.
+    is_recorded: bool,
     target: Target,
     /// Those that have not answered are not in the pass's outline either, so their return makes the stripe due.
     is_complete: bool,
@@ -132,7 +134,7 @@ impl Reconciler {
     fn outlines(&self) -> BTreeMap<Stripe, Outline> {
         let (topology, health) = (self.groups.topology(), self.groups.health.borrow());
         let outline = |stripe| {
-            let group = self.groups.recorded(stripe)?;
+            let group = self.groups.in_force(stripe)?;
             let reports = group.nodes().filter_map(|key| {
                 let member = topology.member(key)?;
                 let report = health.report_if_present(member.id)?;
@@ -231,7 +233,7 @@ impl Reconciler {
     async fn check(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Kept> {
         let mut doubtful = Vec::new();
         for (stripe, chunks) in by_stripe(chunks) {
-            let Some(group) = self.groups.recorded(stripe) else { continue };
+            let Some(group) = self.groups.in_force(stripe) else { continue };
             let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
             let mut places =
                 Vec::from_iter(group.holders.iter().map(|it| self.groups.life(*it)).zip(fragments));
@@ -306,7 +308,7 @@ impl Reconciler {
         pass: &Pass,
     ) -> Option<(Rc<Survey>, Vec<Locations>)> {
         let me = self.groups.me;
-        let group = self.groups.recorded(stripe).filter(|it| it.names(me.key) && self.goes_on(pass))?;
+        let group = self.groups.in_force(stripe).filter(|it| it.names(me.key) && self.goes_on(pass))?;
         let (layout, nodes) =
             (layout_of(&group)?, Vec::from_iter(group.nodes().map(|it| self.groups.life(it))));
         let Found { locations, unheard, .. } = self.ask(&group, chunks, |_| true).await;
@@ -314,7 +316,9 @@ impl Reconciler {
             (!unheard.contains(&me), !unheard.iter().any(|it| pass.expects(stripe, *it)));
         let leaving = nodes.iter().filter(|it| self.groups.topology().member(it.key).is_some_and(is_leaving));
         let target = Target { me, layout, leaving: leaving.copied().collect(), nodes, unable: unheard };
-        is_heard.then(|| (Rc::new(Survey { epoch: group.epoch, target, is_complete }), locations))
+        let is_recorded = self.groups.recorded(stripe).is_some_and(|it| it.holders == group.holders);
+        is_heard
+            .then(|| (Rc::new(Survey { epoch: group.epoch, is_recorded, target, is_complete }), locations))
     }
 
     /// Asks those of the group that are `wanted`, unless they are silent or starting.

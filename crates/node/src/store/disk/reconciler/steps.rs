@@ -38,6 +38,7 @@ impl Reconciler {
             match target.step(kept.maker(), &kept.own, &found) {
                 Step::Rest => return Some(()),
                 Step::Wait => break,
+                Step::Erase(..) if !survey.is_recorded => break,
                 Step::Erase(fragment, proofs) => {
                     // Rot shows only when a fragment is read.
                     let check = |&(node, fragment): &Place| {
