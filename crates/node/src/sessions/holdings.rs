@@ -167,12 +167,9 @@ impl Holdings {
         match op {
             SessionOp::Append { at, chunks: listed, .. } => {
                 let (adopted, own) = listed.split_at(listed.len() - brought);
-                disks.appended(
-                    session,
-                    stamp,
-                    at + adopted.iter().map(|chunk| chunk.blocks).sum::<u32>(),
-                    own,
-                );
+                let own_at = at + adopted.iter().map(|chunk| chunk.blocks).sum::<u32>();
+                disks.appended(session, stamp, own_at, own);
+                self.spend_budget(session, stamp, own_at, own);
                 if !adopted.is_empty() {
                     disks.inherited(session, stamp, *at, adopted);
                 }
@@ -183,7 +180,9 @@ impl Holdings {
                 let own = if session.as_chain().is_some() { brought } else { 0 };
                 let (inherited, own) = listed.split_at(listed.len() - own);
                 disks.inherited(session, stamp, 0, inherited);
-                disks.appended(session, stamp, inherited.iter().map(|chunk| chunk.blocks).sum(), own);
+                let at = inherited.iter().map(|chunk| chunk.blocks).sum();
+                disks.appended(session, stamp, at, own);
+                self.spend_budget(session, stamp, at, own);
             }
             _ if op.frees() => disks.cut(session, stamp, 0),
             _ => {}
@@ -197,7 +196,10 @@ impl Holdings {
             Vec::from_iter(rest.map(|held| held.chunk).take(chunks.len()))
         });
         if let Some(listed) = listed.filter(|listed| listed == chunks) {
-            self.store.disks().inherited(session, stamp, at, &listed);
+            match self.store.disks().end_bytes() {
+                0 => self.store.disks().inherited(session, stamp, at, &listed),
+                _ => self.spend_budget(session, stamp, at, &listed),
+            }
         }
     }
 

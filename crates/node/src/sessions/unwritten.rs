@@ -2,18 +2,20 @@
 //!
 //! A node that serves a chunk says whether it has seen that on the drives. A new home has the others looked for, and
 //! written if they do not turn up. So it need not know whether a former home has died.
+//! The end that a write budget withholds passes on in the same way, and is written once its session has grown past it.
 
+use std::iter::repeat;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::SessionId;
-use tensorkeel_protocol::copies::SessionCopy;
+use tensorkeel_core::{ChunkRef, SessionId, Stamp};
+use tensorkeel_protocol::copies::{Held, SessionCopy};
 use tensorkeel_protocol::disk::Reference;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::Sessions;
-use super::holdings::{is_resident, resident};
+use super::holdings::{Holdings, is_resident, resident};
 use crate::store::Cached;
 
 /// How often it looks whether the session's chunks have arrived.
@@ -37,10 +39,14 @@ impl Sessions {
         let (store, mut unconfirmed) = (&self.holdings.store, Vec::new());
         let is_fetching = self.holdings.with_copy(session, |copy| {
             let (mut position, stamp) = (0, copy.last_reply());
+            let (mut later_bytes, end_bytes) =
+                (bytes_in(copy.chunks().iter().map(|it| it.chunk)), store.disks().end_bytes());
             for held in copy.chunks() {
                 let chunk = resident(held).filter(|_| held.chunk.stripe.is_some());
                 self.replace_if_part(session, held.chunk, chunk.as_ref());
-                if chunk.is_some() && held.bytes.as_ref().is_some_and(Cached::take_unconfirmed) {
+                later_bytes -= u64::from(held.chunk.bytes);
+                let is_due = later_bytes >= end_bytes || held.chunk.is_state;
+                if chunk.is_some() && is_due && held.bytes.as_ref().is_some_and(Cached::take_unconfirmed) {
                     unconfirmed.push((held.chunk, Reference { session: session.clone(), stamp, position }));
                 }
                 position += held.chunk.blocks;
@@ -50,6 +56,37 @@ impl Sessions {
         store.disks().backfill(session, unconfirmed);
         is_fetching == Some(true)
     }
+}
+
+impl Holdings {
+    /// Offers a write budget the chunks that are `new` at position `at`, after those that it has withheld before.
+    pub(super) fn spend_budget(&self, session: &SessionId, stamp: Stamp, at: u32, new: &[ChunkRef]) {
+        if !self.store.disks().has_budget() || new.is_empty() {
+            return;
+        }
+        let is_withheld =
+            |held: &Held<Cached>| is_resident(held) && self.store.memory().is_unconfirmed(held.chunk.id);
+        let earlier = self.with_copy(session, |copy| {
+            Vec::from_iter(copy.prefix(at).zip(copy.chunks().iter().map(is_withheld)))
+        });
+        let (earlier, are_withheld): (Vec<_>, Vec<_>) = earlier.into_iter().flatten().unzip();
+        let new_bytes = bytes_in(new.iter().copied());
+        let bytes = bytes_in(earlier.iter().copied()) + new_bytes;
+        let all = Reference::to_each(session, stamp, 0, &earlier)
+            .chain(Reference::to_each(session, stamp, at, new));
+        let (mut offered, mut later_bytes) = (Vec::new(), bytes);
+        for ((chunk, reference), is_unwritten) in all.zip(are_withheld.into_iter().chain(repeat(true))) {
+            later_bytes -= u64::from(chunk.bytes);
+            if is_unwritten && chunk.stripe.is_some() && !chunk.is_state {
+                offered.push((chunk, reference, later_bytes));
+            }
+        }
+        self.store.disks().write_within_budget(offered, bytes, new_bytes);
+    }
+}
+
+fn bytes_in(chunks: impl Iterator<Item = ChunkRef>) -> u64 {
+    chunks.map(|chunk| u64::from(chunk.bytes)).sum()
 }
 
 pub(super) fn has_stripes(copy: &SessionCopy<Cached>) -> bool {

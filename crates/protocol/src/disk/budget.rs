@@ -1,17 +1,20 @@
-//! Spares the drives, by choosing which appends are written at all.
+//! Spares the drives, by leaving the end of every session unwritten.
 //!
-//! A context is useless past its first hole, so the choice is made for whole sessions. One that is on disk so far is
-//! kept up, even on credit. A new one is begun only with what is left over, and the larger it is the less that has to
-//! be, because the longest contexts make the longest waits.
+//! A context is useless past its first hole, and nobody knows which sessions will return. Leaving out whole sessions
+//! makes a few turns recompute everything. Leaving out the same amount of each bounds what any turn recomputes. That end
+//! is also the likeliest to be rewound, and short sessions, which are the cheapest to recompute, are all end.
+//! What was withheld is written once its session has grown past it. `journal/spending-wear.md` compares other ways.
 
 use std::time::Duration;
 
 use crate::Time;
 
-/// The budget of this long can be saved up, and as much can be owed.
-const SPAN: Duration = Duration::from_secs(10);
-/// The usual size of a beginning follows about this many of them.
-const MEMORY: f64 = 16.0;
+/// The budget of this long can be saved up.
+const SAVINGS: Duration = Duration::from_secs(10);
+/// And that of this long can be owed. With less, each large append would make the ends much longer for a moment.
+const CREDIT: Duration = SAVINGS.saturating_mul(6);
+/// The usual size of a session follows about this many appends.
+const MEMORY: f64 = 64.0;
 
 /// A token bucket. In the long run it admits no more than its rate.
 #[derive(Debug, Clone)]
@@ -19,36 +22,47 @@ pub struct WriteBudget {
     bytes_per_s: f64,
     balance: f64,
     updated: Time,
-    usual_beginning: Option<f64>,
+    usual_session_bytes: Option<f64>,
 }
 
 impl WriteBudget {
     /// It starts full.
     pub fn new(now: Time, bytes_per_s: u64) -> Self {
         let bytes_per_s = bytes_per_s as f64;
-        Self { bytes_per_s, balance: bytes_per_s * SPAN.as_secs_f64(), updated: now, usual_beginning: None }
+        Self {
+            bytes_per_s,
+            balance: bytes_per_s * SAVINGS.as_secs_f64(),
+            updated: now,
+            usual_session_bytes: None,
+        }
     }
 
-    /// Whether an append that costs `bytes` is written, in which case it is charged.
+    /// A session has grown to `bytes`.
+    pub fn note_session(&mut self, bytes: u64) {
+        let usual = self.usual_session_bytes.get_or_insert(bytes as f64);
+        *usual += (bytes as f64 - *usual) / MEMORY;
+    }
+
+    /// A chunk is written only if this much of its session follows it. That is nothing without debt, and grows without
+    /// bound as the credit runs out. So it settles where the writes match the rate.
+    pub fn end_bytes(&mut self, now: Time) -> u64 {
+        let earned = self.bytes_per_s * now.since(self.updated).as_secs_f64();
+        (self.balance, self.updated) =
+            ((self.balance + earned).min(self.bytes_per_s * SAVINGS.as_secs_f64()), now);
+        match -self.balance / (self.bytes_per_s * CREDIT.as_secs_f64()) {
+            ..=0.0 => 0,
+            debt @ ..1.0 => (self.usual_session_bytes.unwrap_or(1.0) * debt / (1.0 - debt)).ceil() as u64,
+            _ => u64::MAX,
+        }
+    }
+
+    /// Whether something that costs `bytes` is written, in which case it is charged.
     ///
-    /// `follows_disk` says whether the chunk before it was meant for disk, if there is one.
-    pub fn admit(&mut self, now: Time, bytes: u64, follows_disk: Option<bool>) -> bool {
-        let (full, bytes) = (self.bytes_per_s * SPAN.as_secs_f64(), bytes as f64);
-        self.balance = full.min(self.balance + self.bytes_per_s * now.since(self.updated).as_secs_f64());
-        self.updated = now;
-        let least = match follows_disk {
-            Some(true) => -full,
-            // It helps only while memory covers the hole, so it gets only what would otherwise be lost.
-            Some(false) => full,
-            None => {
-                let usual = self.usual_beginning.get_or_insert(bytes);
-                *usual += (bytes - *usual) / MEMORY;
-                full * (2.0 * (*usual / (*usual + bytes)).powi(2) - 0.5).min(1.0)
-            }
-        };
-        let is_admitted = self.balance >= least;
+    /// `later_bytes` of its session follow it. That is `None` for what is written as long as there is any credit.
+    pub fn admit(&mut self, now: Time, bytes: u64, later_bytes: Option<u64>) -> bool {
+        let is_admitted = later_bytes.unwrap_or(u64::MAX - 1) >= self.end_bytes(now);
         if is_admitted {
-            self.balance -= bytes;
+            self.balance -= bytes as f64;
         }
         is_admitted
     }

@@ -135,7 +135,9 @@ impl<B> WriteQueue<B> {
         self.waiting.front().is_some_and(|(since, _)| now.since(*since) >= MAX_LAG)
     }
 
-    /// Whether `bytes` more should be meant for the drives. `follows_disk` is as for [`super::WriteBudget::admit`].
+    /// Whether `bytes` more should be meant for the drives.
+    ///
+    /// `follows_disk` says whether the chunk before them was meant for disk, if there is one.
     pub fn admit(&mut self, now: Time, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (is_behind, queued_bytes) = (self.is_behind(now), self.queued_bytes());
         let is_within_bound = !is_behind || queued_bytes <= 2 * self.limit_bytes;

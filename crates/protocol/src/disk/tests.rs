@@ -116,27 +116,33 @@ mod writers {
     use super::*;
 
     #[test]
-    fn a_tight_budget_is_kept_and_goes_to_whole_sessions_and_to_the_large_ones_first() {
+    fn a_tight_budget_is_kept_and_leaves_out_about_the_same_end_of_each_session() {
         let mut budget = WriteBudget::new(at(0.0), 1000);
-        let (mut written, mut whole, mut broken) = (0, [0; 2], 0);
+        let (mut written, mut left_out) = (0, BTreeSet::new());
         for second in 0..2000 {
-            let (now, is_large) = (at(second.into()), second % 4 == 0);
-            let appends = [if is_large { 6000 } else { 500 }, 200, 200, 200];
-            let mut follows_disk = None;
-            let admitted = appends.map(|bytes| *follows_disk.insert(budget.admit(now, bytes, follows_disk)));
-            written +=
-                appends.iter().zip(admitted).filter(|(_, is)| *is).map(|(bytes, _)| bytes).sum::<u64>();
-            whole[usize::from(is_large)] += u32::from(admitted == [true; 4]);
-            broken += u32::from(admitted.contains(&true) && admitted.contains(&false));
+            let (chunks, mut on_disk) = ([30, 15, 2][second as usize % 3], 0);
+            for len in 1..=chunks {
+                budget.note_session(100 * len);
+                while on_disk < len && budget.admit(at(second.into()), 100, Some(100 * (len - on_disk - 1))) {
+                    on_disk += 1;
+                }
+            }
+            written += 100 * on_disk;
+            left_out.extend((second > 500_u32 && chunks > 2).then_some(chunks - on_disk));
         }
-        assert!((1_900_000..2_030_000).contains(&written), "{written}");
-        assert!(whole[1] > 10 * whole[0] && broken == 0, "{whole:?} {broken}");
+
+        assert!((1_990_000..2_070_000).contains(&written), "{written}");
+        assert!(left_out.iter().all(|chunks| (6..=9).contains(chunks)), "{left_out:?}");
     }
 
     #[test]
     fn an_ample_budget_writes_everything() {
         let mut budget = WriteBudget::new(at(0.0), 1000);
-        assert!((0..100).all(|second| budget.admit(at(second.into()), [1, 900][second as usize % 2], None)));
+        assert!((0..100).all(|second| budget.admit(
+            at(second.into()),
+            [1, 900][second as usize % 2],
+            Some(0)
+        )));
     }
 
     #[test]

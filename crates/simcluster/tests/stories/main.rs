@@ -30,5 +30,6 @@ mod states;
 mod training;
 mod turnover;
 mod upcoming;
+mod wear;
 mod weights;
 mod writers;

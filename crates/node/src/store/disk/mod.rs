@@ -187,7 +187,7 @@ impl Disks {
 
     /// The stripe for chunks of `bytes` in all that are about to be appended after one of `last`, if they are to be written.
     ///
-    /// `follows_disk` is as for [`WriteBudget::admit`](tensorkeel_protocol::disk::WriteBudget::admit).
+    /// `follows_disk` is as for [`WriteQueue::admit`](tensorkeel_protocol::disk::WriteQueue::admit).
     pub(crate) fn choose_stripe(
         &self,
         bytes: u64,
@@ -195,7 +195,7 @@ impl Disks {
         last: Option<Stripe>,
     ) -> Option<Stripe> {
         let last = last.filter(|it| self.writer.has_batch_for(bytes, *it));
-        (self.has_drives && bytes > 0 && self.writer.admit(bytes, follows_disk))
+        (self.has_drives && bytes > 0 && self.writer.accepts(bytes, follows_disk))
             .then(|| self.groups.choose(last, &|it| self.placer.is_usable(it)))
     }
 
@@ -204,10 +204,34 @@ impl Disks {
         groups.into_iter().for_each(|(stripe, group)| self.groups.learn(stripe, group));
     }
 
-    /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.
+    /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written,
+    /// unless there [is a budget](Self::has_budget).
     pub(crate) fn appended(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
         self.cut(session, stamp, at);
-        self.writer.push(self.states.keep_from(striped(session, stamp, at, chunks)));
+        let lasting = self.states.keep_from(striped(session, stamp, at, chunks));
+        if !self.has_budget() {
+            self.writer.push(lasting);
+        }
+    }
+
+    /// If so, appended chunks are written only by [`Self::write_within_budget`].
+    pub(crate) fn has_budget(&self) -> bool {
+        self.writer.has_budget()
+    }
+
+    /// See [`Writer::push_within_budget`].
+    pub(crate) fn write_within_budget(
+        &self,
+        chunks: Vec<(ChunkRef, Reference, u64)>,
+        bytes: u64,
+        new_bytes: u64,
+    ) {
+        self.writer.push_within_budget(chunks, bytes, new_bytes);
+    }
+
+    /// How much of each session's end the budget leaves unwritten now.
+    pub(crate) fn end_bytes(&self) -> u64 {
+        self.writer.end_bytes()
     }
 
     /// Holds up the engine that has just appended `chunks`, if the drives are far behind. It leaves half of its time.
@@ -256,7 +280,7 @@ impl Disks {
         if is_there().await {
             return true;
         }
-        if !self.writer.is_queued(copy.id) && self.writer.admit(copy.bytes.into(), Some(true)) {
+        if !self.writer.is_queued(copy.id) && self.writer.admit(copy.bytes.into()) {
             self.writer.push(vec![(copy, reference.clone())]);
         }
         self.writer.hurry(copy.id).await;

@@ -125,17 +125,64 @@ impl Writer {
         assert!(self.exposed.set(hear).is_ok(), "there is one listener");
     }
 
-    /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
-    pub(super) fn admit(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
-        let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
-        let is_accepted = self.queue.borrow_mut().admit(now, bytes, follows_disk);
+    /// Whether `bytes` of new chunks are meant for the drives. See [`WriteQueue::admit`].
+    pub(super) fn accepts(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
+        let is_accepted = self.queue.borrow_mut().admit(self.clock.now(), bytes, follows_disk);
         if !is_accepted {
             self.memory.pause_migration();
+            self.unwritten_bytes.update(|total| total + bytes);
         }
-        let is_admitted = is_accepted
-            && self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, follows_disk));
-        self.unwritten_bytes.update(|total| total + if is_admitted { 0 } else { bytes });
-        is_admitted
+        is_accepted
+    }
+
+    /// Whether `bytes` are to be written that are no session's end, in which case they are charged.
+    pub(super) fn admit(&self, bytes: u64) -> bool {
+        if !self.accepts(bytes, Some(true)) {
+            return false;
+        }
+        let is_afforded = self.affords(bytes, None);
+        self.unwritten_bytes.update(|total| total + if is_afforded { 0 } else { bytes });
+        is_afforded
+    }
+
+    /// See [`WriteBudget::end_bytes`].
+    pub(super) fn end_bytes(&self) -> u64 {
+        self.budget.as_ref().map_or(0, |budget| budget.borrow_mut().end_bytes(self.clock.now()))
+    }
+
+    pub(super) fn has_budget(&self) -> bool {
+        self.budget.is_some()
+    }
+
+    /// Writes the first of `chunks`, as far as the budget goes. Each comes with how many bytes follow it in its session.
+    ///
+    /// Memory knows the others as unconfirmed. The session has `bytes` in all, and the last `new_bytes` have just come.
+    pub(super) fn push_within_budget(
+        &self,
+        chunks: Vec<(ChunkRef, Reference, u64)>,
+        bytes: u64,
+        new_bytes: u64,
+    ) {
+        self.budget.iter().for_each(|budget| budget.borrow_mut().note_session(bytes));
+        let (mut afforded, mut goes_on) = (Vec::new(), true);
+        for (chunk, reference, later_bytes) in chunks.into_iter().filter(|(it, ..)| !self.is_queued(it.id)) {
+            let is_new = later_bytes < new_bytes;
+            goes_on = goes_on
+                && (is_new || !self.queue.borrow().is_behind(self.clock.now()))
+                && self.affords(chunk.bytes.into(), Some(later_bytes));
+            self.memory.set_on_disk(chunk.id, goes_on);
+            if goes_on {
+                afforded.push((chunk, reference));
+            } else if is_new {
+                self.unwritten_bytes.update(|total| total + u64::from(chunk.bytes));
+            }
+        }
+        self.push(afforded);
+    }
+
+    fn affords(&self, bytes: u64, later_bytes: Option<u64>) -> bool {
+        let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
+        self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, later_bytes))
     }
 
     /// See [`WriteQueue::has_batch_for`].

@@ -292,32 +292,12 @@ async fn a_fork_is_written_by_its_first_host_although_that_has_no_copy_of_it_any
 }
 
 #[tokio::test]
-async fn what_is_over_the_write_budget_is_left_out_by_whole_sessions() -> Result<()> {
-    let cluster = start(ClusterOptions { write_budget_bytes_per_s: Some(200_000), ..with_disks(1) }).await?;
-    append(&cluster, 0, "first", 0..3).await?;
-    append(&cluster, 0, "second", 3..6).await?;
-    assert_eq!(
-        (fragments(&cluster, [0]).await?, disk(&cluster, 0).await?.unwritten_bytes),
-        (vec![3], 3 << 20)
-    );
-
-    push_out(&cluster, 0).await?;
-
-    assert_eq!(
-        [read(&cluster, 0, "first").await?, read(&cluster, 0, "second").await?],
-        [vec![0, 1, 2], vec![]]
-    );
-    assert!(matches!(cluster.caches[0].fork("second", "child", None).await, Err(Error::Miss(_))));
-    Ok(())
-}
-
-#[tokio::test]
 async fn the_write_budget_is_charged_for_packed_bytes() -> Result<()> {
-    // A session may run 2 MB into debt, from 2 MB of credit. Four raw blocks are more, and four packed ones less.
+    // All is written until the savings of 2 MB are spent. Two raw blocks are more, and two packed ones less.
     let options = ClusterOptions { write_budget_bytes_per_s: Some(200_000), ..with_disks(1) };
     let cluster = start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..options }).await?;
     let session = cluster.caches[0].open("agent").await?;
-    for block in bf16_blocks(0..5) {
+    for block in bf16_blocks(0..3) {
         session.append(vec![block]).await?;
         written(&cluster, 0).await?;
     }

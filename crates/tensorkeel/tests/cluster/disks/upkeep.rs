@@ -229,7 +229,7 @@ async fn a_dead_host_s_session_is_forgotten_only_if_it_is_not_on_disk() -> Resul
     let cluster =
         start(ClusterOptions { node_args, write_budget_bytes_per_s: Some(200_000), ..with_disks(3) }).await?;
     append(&cluster, 0, "on disk", 0..2).await?;
-    append(&cluster, 0, "over budget", 2..4).await?;
+    append(&cluster, 0, "over budget", 2..3).await?;
 
     cluster.kill(0).await?;
     cluster.restart(0, true).await?;
