@@ -181,9 +181,9 @@ impl<B> WriteQueue<B> {
         self.waiting.push_back((now, Queued { chunk, reference, bytes }));
     }
 
-    /// What waits now does not wait for more.
+    /// A chunk that waits alone does not wait for more. Among others it does, or a busy node's batches would be tiny.
     pub fn hurry(&mut self) {
-        self.is_hurried = !self.waiting.is_empty();
+        self.is_hurried = self.waiting.len() == 1;
     }
 
     /// As of a commit, `session` has only the first `blocks` of the blocks that it had before.
