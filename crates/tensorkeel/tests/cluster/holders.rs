@@ -189,7 +189,7 @@ async fn a_drain_hands_over_what_follows_a_chunk_that_is_only_on_disk() -> Resul
     let cluster = Fixture::without_spares(ClusterOptions {
         memory_bytes: 32 << 20,
         disk_bytes: 64 << 20,
-        write_budget_bytes_per_s: Some(100_000),
+        write_budget_bytes_per_s: Some(10_000),
         link_bytes_per_s: Some(20_000_000),
         ..options(5)
     })
