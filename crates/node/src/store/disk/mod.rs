@@ -195,7 +195,7 @@ impl Disks {
         last: Option<Stripe>,
     ) -> Option<Stripe> {
         let last = last.filter(|it| self.writer.has_batch_for(bytes, *it));
-        (self.has_drives && bytes > 0 && self.writer.accepts(bytes, follows_disk))
+        (self.has_drives && bytes > 0 && (self.has_budget() || self.writer.accepts(bytes, follows_disk)))
             .then(|| self.groups.choose(last, &|it| self.placer.is_usable(it)))
     }
 

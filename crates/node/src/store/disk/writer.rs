@@ -166,16 +166,18 @@ impl Writer {
         self.budget.iter().for_each(|budget| budget.borrow_mut().note_session(bytes));
         let (mut afforded, mut goes_on) = (Vec::new(), true);
         for (chunk, reference, later_bytes) in chunks.into_iter().filter(|(it, ..)| !self.is_queued(it.id)) {
-            let is_new = later_bytes < new_bytes;
             goes_on = goes_on
-                && (is_new || !self.queue.borrow().is_behind(self.clock.now()))
+                && self.queue.borrow_mut().admit(self.clock.now(), chunk.bytes.into(), Some(true))
                 && self.affords(chunk.bytes.into(), Some(later_bytes));
             self.memory.set_on_disk(chunk.id, goes_on);
             if goes_on {
                 afforded.push((chunk, reference));
-            } else if is_new {
+            } else if later_bytes < new_bytes {
                 self.unwritten_bytes.update(|total| total + u64::from(chunk.bytes));
             }
+        }
+        if !goes_on {
+            self.memory.pause_migration();
         }
         self.push(afforded);
     }
