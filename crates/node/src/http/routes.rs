@@ -78,9 +78,10 @@ impl Routes {
                 }
                 figures => match figures.status.why_not_ready() {
                     // A rolling restart must not stop the next holder yet.
-                    None if figures.is_opening_drives => {
-                        refuse(StatusCode::SERVICE_UNAVAILABLE, "the node is opening its drives")
-                    }
+                    None if figures.is_opening_drives => refuse(
+                        StatusCode::SERVICE_UNAVAILABLE,
+                        "the node is opening its drives, or catching up",
+                    ),
                     None => Ok((TEXT, "ready\n".into())),
                     Some(reason) => refuse(StatusCode::SERVICE_UNAVAILABLE, reason),
                 },

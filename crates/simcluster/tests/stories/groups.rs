@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use tensorkeel_core::{DriveGroup, Stripe};
-use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, story};
 
 const BLOCKS: u64 = 100;
 const CHUNKS: u64 = 2;
@@ -283,5 +283,55 @@ fn without_etcd_a_lost_holder_is_replaced_and_a_reader_finds_the_new_one() {
         sim.restart(lost[0]);
         sim.eventually(async || (comes_to(&sim, 4).await? == first).then_some(()).context("it is elsewhere"))
             .await
+    });
+}
+
+#[test]
+fn one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_that_takes() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(2).arg("--lease=2s").arg("--cache-disk-rate=100KB")).await;
+        sim.terminate(1).await?;
+        let session = sim.cache(0).open("agent").await?;
+        for number in 0..60 {
+            session.append(vec![block(number, 64 << 10)]).await?;
+            sim.rest(1).await;
+        }
+        sim.restart(1);
+        sim.ready().await?;
+        let is_ready = async || {
+            ensure!(!sim.client(1).remains(&sim.name(1)).await?.is_opening_drives);
+            Ok(())
+        };
+        sim.within(Duration::from_secs(120), is_ready).await?;
+
+        sim.terminate(0).await?;
+
+        assert_eq!(holders(&sim).await?, BTreeMap::from([(1, 60)]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_drain_goes_at_most_of_the_rate_that_the_drives_allow() {
+    story(async || {
+        const BYTES_PER_S: u64 = 400_000;
+        let shape = Shape { memory_bytes: 16 << 20, disk_bytes: 48 << 20, ..Shape::with_drives(6) };
+        let rates = [format!("--cache-disk-rate={BYTES_PER_S}"), format!("--link-rate={}", 2 * BYTES_PER_S)];
+        let sim = Sim::start(shape.arg("--lease=2s").arg(&rates[0]).arg(&rates[1])).await;
+        for number in 0..240 {
+            let session = sim.cache(number as usize % 6).open(&format!("agent-{}", number % 6)).await?;
+            session.append(vec![block(number, 192 << 10)]).await?;
+            tokio::time::sleep(Duration::from_millis(150)).await;
+        }
+        sim.rest(15).await;
+        sim.flush_memory().await?;
+        sim.rest(130).await;
+        let (bytes, began) = (sim.client(0).status().await?.disk.used_bytes, tokio::time::Instant::now());
+
+        sim.drain(0).await?;
+
+        let share = bytes as f64 / BYTES_PER_S as f64 / began.elapsed().as_secs_f64();
+        assert!(share > 0.7, "{share:.2} of the rate, for {bytes} bytes");
+        Ok(())
     });
 }

@@ -406,9 +406,11 @@ impl Disks {
         self.holder.is_open()
     }
 
-    /// The same, and its own group has been recorded.
+    /// The same, its own group has been recorded, and it [has caught up](Progress::has_caught_up).
     pub(crate) fn is_ready(&self) -> bool {
-        self.is_open() && (!self.has_drives || self.groups.recorded(stripe_of(self.groups.me.key)).is_some())
+        let has_group = self.groups.recorded(stripe_of(self.groups.me.key)).is_some();
+        self.is_open()
+            && (!self.has_drives || has_group && self.progress.has_caught_up(&self.groups, &self.holder))
     }
 
     /// Whether this node was given no drives, or none of them can be opened or works.

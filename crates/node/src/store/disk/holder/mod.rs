@@ -66,6 +66,7 @@ struct State {
     last_writes: [Duration; 4],
     /// The size of the last. Drives count as full if they would be after another such.
     last_write_bytes: u64,
+    last_repair: Time,
     /// Aliases that have been found, and whose fragments may be on a drive that has yet to be opened.
     aliases: Vec<(FragmentId, Stripe)>,
 }
@@ -143,6 +144,11 @@ impl Holder {
             losses: (self.given_up.load(Ordering::Relaxed) << u8::BITS).wrapping_add(hung),
             tallies: state.inventory.tallies().clone(),
         }
+    }
+
+    /// When a fragment that another holder has passed on was last written here.
+    pub(super) fn last_repair(&self) -> Time {
+        self.state.lock().last_repair
     }
 
     /// Erases a fragment that `stripe` no longer wants here. If it `is_lost`, the other holders must make it again.

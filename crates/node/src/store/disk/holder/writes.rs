@@ -84,6 +84,9 @@ impl Holder {
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
         if written.is_ok() && has_news {
+            if puts.iter().any(|put| put.claim.idle.is_some()) {
+                state.last_repair = self.clock.now();
+            }
             state.last_write_bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
             state.note_write(self.clock.now(), self.clock.now().since(now));
         }

@@ -11,10 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::future::{join, join_all, ready};
+use futures::stream::FuturesUnordered;
 use tensorkeel_core::{ChunkRef, DriveGroup, Namespace, NodeId, Stripe};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
     Standing, Step, Stored, Target, Unsettled, Witness, is_leaving, layout_of,
@@ -32,7 +35,13 @@ use super::marks::Marks;
 use super::placer::Placer;
 use super::wire::{MAX_ITEMS, Reason};
 
-const CHUNKS_AT_ONCE: usize = 16;
+const MIN_WINDOW: usize = 2;
+const MAX_WINDOW: usize = 16;
+/// Chunks that are under way together share a slow drive, and might all time out. One that takes this long halves the window.
+const SLOW_CHUNK: Duration = READ_TIMEOUT.checked_div(4).expect("that is not zero");
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// A start waits this long for the next copy.
+const COPY_PATIENCE: Duration = READ_TIMEOUT;
 const NO_ROOM: &str =
     "the other hosts' drives have no room: `drain --evict` has them evict their idlest sessions";
 const NO_QUOTA: &str = "the other hosts' drives have no room within a namespace's quota: raise that, or `drain --evict` has them evict its idlest sessions";
@@ -49,7 +58,7 @@ pub(super) struct Reconciler {
     pub(super) progress: Rc<Progress>,
 }
 
-/// What a drain or a stop asks of the reconciler, and is told by it.
+/// What a start, a drain or a stop asks of the reconciler, and is told by it.
 #[derive(Default)]
 pub(super) struct Progress {
     pub(super) accepts_evictions: Cell<bool>,
@@ -57,6 +66,9 @@ pub(super) struct Progress {
     pub(super) obstacle: Cell<Option<&'static str>>,
     /// Each stripe is here until a pass over it has ended that began later.
     pub(super) demanded: watch::Sender<BTreeSet<Stripe>>,
+    /// When this life was first seen to lack what its mirrors have.
+    behind_since: Cell<Option<Time>>,
+    has_caught_up: Cell<bool>,
 }
 
 struct Pass {
@@ -69,6 +81,8 @@ struct Pass {
     /// Later chunks are no more recent, so a holder without room is not asked again for the same.
     refusals: RefCell<Vec<(NodeId, Option<Namespace>, Reason)>>,
     written: Cell<u64>,
+    /// How many chunks it settles at once.
+    window: Cell<usize>,
 }
 
 /// A chunk of one stripe, with one of its fragments here for an example.
@@ -101,7 +115,8 @@ impl Reconciler {
             self.holder.change(Inventory::take_revived).union(&demanded).for_each(|it| passes.forget(*it));
             let (fresh_marks, left, refusals, written) = Default::default();
             let next_look = Cell::new(Some(Instant::now() + uninterrupted));
-            let pass = Pass { outlines, next_look, fresh_marks, left, refusals, written };
+            let pass =
+                Pass { outlines, next_look, fresh_marks, left, refusals, written, window: MIN_WINDOW.into() };
             self.progress.accepts_evictions.update(|accepts| accepts && self.is_leaving());
             if self.is_leaving() && !pass.outlines.is_empty() {
                 pass.outlines.keys().for_each(|it| passes.forget(*it));
@@ -263,6 +278,10 @@ impl Reconciler {
             pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
             open = self.open_among(open.into_iter().map(|(kept, ..)| kept).collect(), pass).await;
         }
+        if self.is_leaving() {
+            // A session's fragments all go to one host, which also reads each back. In any order, several share that work.
+            open.sort_by_key(|(kept, ..)| kept.stored.id.chunk);
+        }
         let each = async |(mut kept, found, survey): (Kept, _, Rc<Survey>)| {
             // It may have been freed or evicted while it waited for the others.
             let mut now = self.kept_for(&Witness::of(kept.stored.id.chunk, kept.record)).into_iter();
@@ -274,7 +293,14 @@ impl Reconciler {
                 pass.leave(&kept);
             }
         };
-        stream::iter(open).for_each_concurrent(CHUNKS_AT_ONCE, each).await;
+        let (mut open, mut under_way) = (open.into_iter(), FuturesUnordered::new());
+        loop {
+            let more = open.by_ref().take(pass.window.get().saturating_sub(under_way.len()));
+            under_way.extend(more.map(|it| join(ready(Instant::now()), each(it))));
+            let Some((began, ())) = under_way.next().await else { return };
+            let is_slow = began.elapsed() > SLOW_CHUNK;
+            pass.window.update(|it| if is_slow { it / 2 } else { it + 1 }.clamp(MIN_WINDOW, MAX_WINDOW));
+        }
     }
 
     /// Those of `chunks` for which this node has a step to take now.
@@ -353,6 +379,35 @@ fn by_stripe(chunks: Vec<Kept>) -> BTreeMap<Stripe, Vec<(usize, Kept)>> {
 }
 
 impl Progress {
+    /// Whether this life has been given the chunks that the other holder of a pair had alone, or no more are coming.
+    ///
+    /// A rolling restart must not stop that one before. Its stop can wait for only a few copies.
+    pub(super) fn has_caught_up(&self, groups: &Groups, holder: &Holder) -> bool {
+        let is_behind = |stripe| {
+            let group =
+                groups.recorded(stripe).filter(|it| it.data == 1 && it.holders.contains(&groups.me.key))?;
+            let [other] = Vec::from_iter(group.nodes().filter(|it| *it != groups.me.key))[..] else {
+                return None;
+            };
+            let (standing, health) = (groups.standing_of(other)?, groups.health.borrow());
+            let differs = |tally| holder.look(|it| it.tallies().get(&stripe) != Some(tally));
+            match standing {
+                Standing::Up(_) => health.report(groups.life(other))?.tallies.get(&stripe).map(differs),
+                _ => Some(standing == Standing::Unknown),
+            }
+        };
+        if !self.has_caught_up.get() && groups.concerns().into_iter().any(|it| is_behind(it) == Some(true)) {
+            let now = groups.clock.now();
+            let since = self.behind_since.get().unwrap_or(now);
+            self.behind_since.set(Some(since));
+            if now.since(since.max(holder.last_repair())) < COPY_PATIENCE {
+                return false;
+            }
+        }
+        self.has_caught_up.set(true);
+        true
+    }
+
     /// Before a stop, this node passes on the chunks that it has alone, if their other holders are there or about to be.
     pub(super) async fn catch_up(&self, groups: &Groups, holder: &Holder) {
         let with_copies = |it: &Inventory| {

@@ -1,7 +1,6 @@
 //! Carries out the steps for one chunk: reading, making, writing and erasing its fragments.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tensorkeel_core::{ChunkId, NodeId};
@@ -9,7 +8,7 @@ use tensorkeel_protocol::disk::{Fragment, FragmentId, Layout, Locations, Place, 
 use tensorkeel_transport::Urgency;
 use tokio::time::timeout;
 
-use super::{Kept, Pass, Reconciler, Survey};
+use super::{Kept, Pass, READ_TIMEOUT, Reconciler, Survey};
 use crate::store::blocking::spawn_blocking;
 use crate::store::disk::encoding::{Bytes, rebuild, recut, slice};
 use crate::store::disk::exchange::Payload;
@@ -17,7 +16,6 @@ use crate::store::disk::wire::{Put, Reason, Refusal};
 
 /// A chunk may take a copy, a rebuild and erasures, and some of those may fail.
 const MAX_STEPS: usize = 8;
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct OneFragment(Put, Vec<u8>, Reason);
 
