@@ -16,3 +16,6 @@ At first it did evict. The tester found that this took the parity from other chu
 
 **What is left.** If no host can stand in, what does not fit on the remaining drives has no parity until the failed one works again: `known_issues/failed-drive-without-room.py`, which is expected to fail.
 The new label names one session, and notes on the failed drive are not written again. After a restart the holder learns of the other sessions from its siblings.
+
+**What a fix could do.** With hosts of size C, the failure and one more loss leave 2.5 C, so nothing helps drives that are over 83% full. The script's 70% would fit only in two layouts:
+five sevenths of the chunks as 3+1, and the rest as 2+1 on the sound hosts. A group has one layout, and all of it as 2+1 needs 1.05 C on each. That was not built.

@@ -21,8 +21,15 @@ Now a stop waits until each member that has started has answered with open drive
 `one_of_two_hosts_also_waits_for_another_that_has_been_away_for_long` shows it. No test shows the end of the exclusion.
 Every stop of a node that has written without parity now takes that round, which begins within a second.
 A member that has started is no longer waited for once it has sent nothing during five pings. One that died then made every such stop take the whole 20 s (`a_member_that_has_started_is_expected_only_while_it_speaks`).
-A repair that needs longer is the known issue `two-hosts-restart-outruns-repair`. `LocalCluster::wait_ready` now waits for the drives as `/readyz` does (`a_local_cluster_is_ready_only_once_its_drives_are_open`).
+`LocalCluster::wait_ready` now waits for the drives as `/readyz` does (`a_local_cluster_is_ready_only_once_its_drives_are_open`).
 
 **Nor did it wait for writes in flight.** A write counted as one without parity only once it had ended, and a round sees only what has been written.
 So a chunk that was still being written at the SIGTERM stayed on that host alone. Now a write counts as soon as it is known to lack parity, and the round begins once the chunks
 that were queued have been written. `one_of_two_hosts_also_copies_what_it_is_still_writing_when_it_is_stopped` shows it. Both share the same 20 s.
+
+**Copies that took over 20 s were still missed.** A stop cannot wait longer, since its supervisor would kill it before it has saved the directory. A start can.
+So one of a pair of holders is now ready only once their checksums agree, or no copy has come for 10 s. Under steady writes the checksums seldom agree, so such a start takes 10 s longer.
+A host that returns with empty drives is not ready until it has all of the other's chunks. An operator who stops the other host without waiting for readiness still gets only the 20 s.
+
+Its story, `one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_that_takes`, showed a second fault: 1 of 60 chunks had been copied after 33 s.
+The reconciler read sixteen at once, they shared the slow drive, and all timed out together, again and again. It now starts with two, adds one for each that is quick, and halves that for each that is slow.

@@ -37,3 +37,6 @@ Clusters with a host or rack to spare rewrite nothing. The answer to a ping has 
 **Still open.** Nothing is cut anew on drives that are over half full, as a cache's are in the steady state: `known_issues/full-drives-keep-stripes-wide.py`, which is expected to fail.
 Three hosts need half of a chunk each to outlast one of them, where they have a third. So full drives would have to evict a third of their sessions for certain, against a second loss that may not come.
 The first fix showed that even the free space is missed. What is appended meanwhile is written narrow. If a host stays out, replace it, or forget it so that all free space is used.
+
+**No whole fix is possible.** Four full drives of size C hold 3 C of chunks. After two losses 2 C of drives are left, so a third of the sessions is missed whatever the layout.
+The script asks for less, namely the eight most recent. That could be had by evicting the idlest for them, which is the trade that was undone above. So the issue stays open.

@@ -40,8 +40,7 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 
 ## What was given up
 
-- Stand-ins. A holder with smaller drives than the rest of its group now evicts sooner, although another host has room. Only new chunks turn to another group.
-- Without etcd, no host is replaced.
+- Stand-ins. That [cost data on small drives](bug-small-holder-evicts-beside-room.md) and [without etcd](bug-no-replacement-without-etcd.md), which has been mended since.
 - A group widens again when a host returns, which rewrites its chunks a second time.
 - Two sides of a partition that both reach etcd, and both have enough hosts, take turns at a record every few seconds. That costs copies and no data.
 
@@ -94,3 +93,4 @@ The whole of `losses`, seed 7304, at 380d758f: **one run of each**, in this orde
 So the added cost comes with the width: twice the nodes' time and 5.5 times the messages, for twice the fragments. Why it grows faster than the fragments is not known.
 6+2 still misses, although only two hosts are wiped at once. Whether the unsaved turns explain those misses was not traced.
 [`archive` has regressed](estuary-baseline.md#archive-again), and has not been run with 3+1.
+Most of these costs have since been [traced to the reconciler](reconciling-what-changed.md), and not to the width.

@@ -58,7 +58,7 @@ One more pair, old first, on one trace of seed 7304. New is now 380d758f, which 
 
 **This is a regression.** The new run again waited longer for its host, so the size of the loss in time is uncertain. But waiting is unlikely to explain 11 times the messages and 4.8 times the bytes read:
 the far more disturbed run of bb820676 above sent 28.1 messages a turn. The cause therefore probably came after that commit. It has not been traced.
-One guess is that the reconciler surveys and reads chunks although no host has failed. Count messages by kind, and run 3+1, to test that.
+One guess is that the reconciler surveys and reads chunks although no host has failed. [That was right](reconciling-what-changed.md).
 
 ## Not measured
 
