@@ -32,4 +32,4 @@ So one of a pair of holders is now ready only once their checksums agree, or no 
 A host that returns with empty drives is not ready until it has all of the other's chunks. An operator who stops the other host without waiting for readiness still gets only the 20 s.
 
 Its story, `one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_that_takes`, showed a second fault: 1 of 60 chunks had been copied after 33 s.
-The reconciler read sixteen at once, they shared the slow drive, and all timed out together, again and again. It now starts with two, adds one for each that is quick, and halves that for each that is slow.
+The reconciler read sixteen at once, they shared the slow drive, and all timed out together, again and again. It now starts with two, adds one for each that is quick, and takes one away for each that is slow.

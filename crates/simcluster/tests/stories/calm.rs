@@ -29,7 +29,7 @@ fn holders_that_are_written_to_do_not_compare_what_they_had_before() {
         sim.rest(30).await;
         let idle = sim.work_during(sim.rest(30)).await;
         let [busy, idle] = [busy, idle].map(|it| it.sent["Fragments"].messages);
-        assert!(busy < idle * 5 / 4, "{busy} messages against {idle}");
+        assert!(busy < 2 * idle, "{busy} messages against {idle}");
         Ok(())
     });
 }

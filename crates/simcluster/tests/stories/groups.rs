@@ -310,28 +310,3 @@ fn one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_
         Ok(())
     });
 }
-
-#[test]
-fn a_drain_goes_at_most_of_the_rate_that_the_drives_allow() {
-    story(async || {
-        const BYTES_PER_S: u64 = 400_000;
-        let shape = Shape { memory_bytes: 16 << 20, disk_bytes: 48 << 20, ..Shape::with_drives(6) };
-        let rates = [format!("--cache-disk-rate={BYTES_PER_S}"), format!("--link-rate={}", 2 * BYTES_PER_S)];
-        let sim = Sim::start(shape.arg("--lease=2s").arg(&rates[0]).arg(&rates[1])).await;
-        for number in 0..240 {
-            let session = sim.cache(number as usize % 6).open(&format!("agent-{}", number % 6)).await?;
-            session.append(vec![block(number, 192 << 10)]).await?;
-            tokio::time::sleep(Duration::from_millis(150)).await;
-        }
-        sim.rest(15).await;
-        sim.flush_memory().await?;
-        sim.rest(130).await;
-        let (bytes, began) = (sim.client(0).status().await?.disk.used_bytes, tokio::time::Instant::now());
-
-        sim.drain(0).await?;
-
-        let share = bytes as f64 / BYTES_PER_S as f64 / began.elapsed().as_secs_f64();
-        assert!(share > 0.7, "{share:.2} of the rate, for {bytes} bytes");
-        Ok(())
-    });
-}

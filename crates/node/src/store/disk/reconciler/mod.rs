@@ -37,7 +37,7 @@ use super::wire::{MAX_ITEMS, Reason};
 
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 16;
-/// Chunks that are under way together share a slow drive, and might all time out. One that takes this long halves the window.
+/// Chunks that are under way together share a slow drive, and might all time out. One that takes this long narrows the window.
 const SLOW_CHUNK: Duration = READ_TIMEOUT.checked_div(4).expect("that is not zero");
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A start waits this long for the next copy.
@@ -299,7 +299,7 @@ impl Reconciler {
             under_way.extend(more.map(|it| join(ready(Instant::now()), each(it))));
             let Some((began, ())) = under_way.next().await else { return };
             let is_slow = began.elapsed() > SLOW_CHUNK;
-            pass.window.update(|it| if is_slow { it / 2 } else { it + 1 }.clamp(MIN_WINDOW, MAX_WINDOW));
+            pass.window.update(|it| if is_slow { it - 1 } else { it + 1 }.clamp(MIN_WINDOW, MAX_WINDOW));
         }
     }
 
