@@ -2,7 +2,7 @@
 """Compare ways to spend a budget of writes, on a model of a trace of turns from standard input.
 
 The cluster's memory is one LRU cache of sessions. A turn waits for the link if its session has moved or was
-evicted, and 2 ms for each block that is then on no drive. Each policy gets the setting that spends the budget.
+evicted, and 2 ms for each block that is then on no drive. Each policy is set to spend the budget.
 """
 
 import argparse
