@@ -64,14 +64,14 @@ async fn a_dead_store_is_unavailable_and_its_watch_resumes_after_a_restart() -> 
 async fn a_watcher_that_was_cut_off_across_a_compaction_learns_who_was_forgotten() -> Result<()> {
     let etcd = start_etcd(1).await?;
     let (catalog, operator) = (connect(&etcd.endpoints()), connect(&etcd.endpoints()));
-    let dead = connect(&etcd.endpoints()).join(&applicant("dead")).await?.member;
+    let dead = operator.join(&applicant("dead")).await?.member;
     let mut watch = catalog.watch();
     next(&mut watch).await;
 
     catalog.set_cut_off(true);
     let requests = catalog.requests();
-    operator.forget(&dead).await?;
     operator.swap(&[create(&config(0, 1, 1))]).await?;
+    operator.forget(&dead).await?;
     compact(&etcd.endpoints()[0], operator.watermark().unwrap().revision)?;
     assert!(catalog.declare_intent(node(1), &[]).await.unwrap_err().is_retryable());
     assert!(watch.next().now_or_never().is_none());
