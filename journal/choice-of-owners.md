@@ -76,6 +76,8 @@ Nodes took 24.7 cores, which is 3.6 ms and 19.6 messages a turn.
 
 ## What still stands in the way
 
+[A thousand hosts](a-thousand-hosts.md) follows these up.
+
 - **`estuary`'s processor time is unexplained.** There are three leads. etcd got 524 requests a second and should get none: starved wards may have been marked and cleared again and again, and each mark costs the fleet about 3 CPU-s.
   Since that run, a ward that comes back is given twice as long, up to eight times. A story shows that, but its gain on `estuary` is not measured.
   Drives read 14.8 GiB and wrote 27 for 8.2 appended. And open sockets rose from 0.5 to 1.0 million, since a link stays once a session has moved over it.

@@ -106,11 +106,11 @@ impl Directory {
         machine.topology().is_large() && !machine.topology().is_owner(self.links.id())
     }
 
-    /// The pause of a loop that runs as long as the node, for a `pause` of at least half a second.
+    /// The pause of a loop that runs as long as the node.
     ///
     /// A ward ends it with the nearest ping, so that its loops need no wake-up of their own.
     pub(crate) async fn rest(&self, pause: Duration) {
-        if !self.is_ward() {
+        if pause < INTERVAL / 2 || !self.is_ward() {
             return sleep(pause).await;
         }
         let began = Instant::now();
@@ -121,6 +121,15 @@ impl Directory {
             }
         };
         drop(timeout(pause + INTERVAL * 3 / 4, nearest_ping).await);
+    }
+
+    /// The same, but `news` ends it early.
+    pub(crate) async fn rest_unless(&self, pause: Duration, news: impl Future) {
+        tokio::select! {
+            biased;
+            _ = news => {}
+            () = self.rest(pause) => {}
+        }
     }
 
     async fn keep_in_touch(self: Rc<Self>) {

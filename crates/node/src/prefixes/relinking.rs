@@ -18,7 +18,7 @@ use tensorkeel_core::{ChunkRef, KeyId, SessionId, ShardConfig, Slot, Stamp};
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::state::{Command, Link, LinkOp, Verdict};
 use tokio::task::consume_budget;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Prefixes;
 use super::message::Listing;
@@ -54,7 +54,7 @@ impl Prefixes {
     pub(super) async fn relink_all(self: Rc<Self>) {
         let mut pause = ROUND_PAUSE;
         loop {
-            drop(timeout(pause, self.has_lost_shard.notified()).await);
+            self.directory.rest_unless(pause, self.has_lost_shard.notified()).await;
             let mut open = Vec::new();
             for chain in self.sessions.chains() {
                 if !self.sessions.unlinked(&chain).is_empty() {

@@ -24,7 +24,9 @@ pub struct Topology {
     owners: BTreeMap<NodeId, usize>,
     /// Every slot has had a shard.
     is_founded: bool,
-    /// Until then, who makes them in a large cluster.
+    /// Every slot has one now. Loops ask that all the time.
+    is_complete: bool,
+    /// Until it is founded, who makes the shards in a large cluster.
     founders: BTreeSet<NodeKey>,
 }
 
@@ -167,6 +169,10 @@ impl Topology {
 
     /// Whether every slot is covered.
     pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    fn covers_all_slots(&self) -> bool {
         let next = |next, config: &ShardConfig| {
             (u64::from(config.shard.0.0) <= next).then_some(u64::from(config.last.0) + 1)
         };
@@ -233,7 +239,8 @@ impl Topology {
                 *last = owner.incarnation.max(*last);
             }
         }
-        if !self.is_founded && self.is_complete() {
+        self.is_complete = self.covers_all_slots();
+        if !self.is_founded && self.is_complete {
             (self.is_founded, self.founders) = (true, BTreeSet::new());
         }
         true

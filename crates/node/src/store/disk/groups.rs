@@ -155,11 +155,7 @@ impl Groups {
 
     /// Waits for a change, or until the next round of pings.
     pub(super) async fn until_next_look(&self, changed: &mut watch::Receiver<()>) {
-        tokio::select! {
-            biased;
-            _ = changed.changed() => {}
-            () = self.rest(PING_INTERVAL) => {}
-        }
+        self.directory.rest_unless(PING_INTERVAL, changed.changed()).await;
     }
 
     pub(super) fn topology(&self) -> Ref<'_, Topology> {

@@ -14,7 +14,7 @@ use tensorkeel_disk::Usage;
 use tensorkeel_protocol::disk::{Inventory, Round, RoundPace};
 use tokio::sync::{Notify, watch};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::holder::Holder;
 use super::listings::MarkCalls;
@@ -137,7 +137,7 @@ impl Marks {
                     () = self.holder.wants_marks.notified() => {}
                 }
             };
-            drop(timeout(wait, news).await);
+            self.directory.rest_unless(wait, news).await;
         }
         match self.is_demanded.get() || has_found() {
             true => Duration::ZERO,
