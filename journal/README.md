@@ -6,7 +6,7 @@ figures come from a busy machine, and only those taken side by side can be compa
 | about | files |
 |---|---|
 | the main job | [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md) |
-| the directory | [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [chains](chains.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md) |
+| the directory | [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [gray failures](gray-failures.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [chains](chains.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md) |
 | memory | [one store](one-store.md), [the allocator](arena-allocator.md), [slabs or extents](slabs-or-extents.md), [page faults](page-faults.md), [waiting for room](waiting-for-room.md), [closing holes](closing-holes.md), [short of memory](short-of-memory.md), [evicting put blocks](evicting-put-blocks.md) |
 | disks | [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md) |
 | engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [registering the arena](registering-the-arena.md), [loading weights](bug-loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md) |

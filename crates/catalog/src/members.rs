@@ -126,6 +126,7 @@ impl Catalog {
                 rack: applicant.rack.clone(),
                 protocols: Some(Protocols::OURS),
                 silent: false,
+                degraded: false,
                 transient: applicant.transient,
                 saved_copies: applicant.saved_copies,
             })
@@ -182,13 +183,20 @@ impl Catalog {
         self.change_member(&me.name, change).await.map(drop)
     }
 
-    /// Says whether the process of `member` is silent. A later life's record stays as it is.
+    /// Says whether the process of `member` is silent.
     pub async fn set_silent(&self, member: &Member, silent: bool) -> Result<()> {
+        self.change_life(member, |now| Member { silent, ..now }).await
+    }
+
+    /// Says whether it is degraded.
+    pub async fn set_degraded(&self, member: &Member, degraded: bool) -> Result<()> {
+        self.change_life(member, |now| Member { degraded, ..now }).await
+    }
+
+    /// A later life's record stays as it is.
+    async fn change_life(&self, member: &Member, change: impl Fn(Member) -> Member) -> Result<()> {
         let change = |now: Option<&Member>, _| {
-            now.map(|now| Member {
-                silent: if now.id == member.id { silent } else { now.silent },
-                ..now.clone()
-            })
+            now.cloned().map(|now| if now.id == member.id { change(now) } else { now })
         };
         self.change_member(&member.name, change).await.map(drop)
     }

@@ -52,6 +52,7 @@ impl Record for Member {
             stopping,
             rack,
             protocols,
+            degraded,
             silent,
             transient,
             saved_copies,
@@ -67,7 +68,15 @@ impl Record for Member {
         let head =
             (member, rack.as_ref().map(Name::to_string), protocols.map(|it| (it.oldest.0, it.newest.0)));
         let further_copies = saved_copies.saturating_sub(Self::MIN_SAVED_COPIES).into();
-        (head, stored::MemberTail { is_silent: *silent, is_transient: *transient, further_copies })
+        (
+            head,
+            stored::MemberTail {
+                is_silent: *silent,
+                is_degraded: *degraded,
+                is_transient: *transient,
+                further_copies,
+            },
+        )
     }
 
     fn load((member, rack, protocols): Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
@@ -82,6 +91,7 @@ impl Record for Member {
             protocols: protocols
                 .map(|(oldest, newest)| Protocols { oldest: Protocol(oldest), newest: Protocol(newest) }),
             silent: tail.is_silent,
+            degraded: tail.is_degraded,
             transient: tail.is_transient,
             saved_copies: u8::try_from(tail.further_copies)
                 .map_err(Unreadable::malformed)?

@@ -30,6 +30,9 @@ pub struct Member {
     /// The owner that watches it does not hear it. That is a hint and no proof, and it too is only in that record.
     #[serde(skip)]
     pub silent: bool,
+    /// Two other nodes have found that it answers far more slowly than the rest, or gets no large packets.
+    #[serde(skip)]
+    pub degraded: bool,
     /// Its host may be taken away without notice, so it keeps no shard, fragment or saved weights.
     pub transient: bool,
     /// On how many hosts it wants weights saved. The largest figure of any member counts.
@@ -52,6 +55,7 @@ impl Member {
             rack: None,
             protocols: None,
             silent: false,
+            degraded: false,
             transient: false,
             saved_copies: Self::MIN_SAVED_COPIES,
         }

@@ -8,6 +8,7 @@ pub mod copies;
 pub mod directory;
 pub mod disk;
 pub mod fanout;
+pub mod health;
 pub mod idle;
 mod lists;
 pub mod policy;

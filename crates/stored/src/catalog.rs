@@ -156,6 +156,9 @@ pub struct MemberTail {
     /// The owner that watches it does not hear it.
     #[prost(bool, tag = "1")]
     pub is_silent: bool,
+    /// It answers far more slowly than the rest.
+    #[prost(bool, tag = "9")]
+    pub is_degraded: bool,
     /// Its host may be taken away without notice.
     #[prost(bool, tag = "4")]
     pub is_transient: bool,

@@ -6,6 +6,7 @@
 mod checkpoint_file;
 mod checkpoints;
 mod handovers;
+mod health;
 mod peek;
 mod silence;
 mod timeouts;
@@ -19,7 +20,7 @@ use foldhash::HashMap;
 use tensorkeel_catalog::{Catalog, Update};
 use tensorkeel_core::{Error, NodeId, Result, ShardConfig, ShardId, Slot, Stamp};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
+use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Message, Settings};
 use tensorkeel_protocol::shedding::RoundTrips;
 use tensorkeel_protocol::state::{Command, MAX_ENTRIES, Notice, Reply, RequestId, Verdict};
 use tensorkeel_transport::{Channel, Down, Links};
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub(crate) use self::checkpoint_file::{CheckpointFile, SavedDirectory};
 pub(crate) use self::checkpoints::Checkpoints;
+use self::health::Health;
 pub(crate) use self::peek::Peek;
 use self::silence::Silence;
 use self::timeouts::Refusals;
@@ -56,6 +58,7 @@ pub(crate) struct Directory {
     pub(crate) is_silence_wanted: Cell<bool>,
     round_trips: Cell<RoundTrips>,
     silence: Silence,
+    health: Health,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
@@ -81,6 +84,7 @@ impl Directory {
     pub(crate) fn start(settings: Settings, clock: Clock, links: Rc<Links>, catalog: Catalog) -> Rc<Self> {
         let machine = RefCell::new(machine::Directory::new(clock.now(), settings));
         let this = Rc::new(Self {
+            health: Health::new(links.clone()),
             machine,
             clock,
             links,
@@ -102,6 +106,9 @@ impl Directory {
         });
         let directory = this.clone();
         this.links.subscribe(Channel::Directory, move |from, message| {
+            if matches!(message, Message::Renewed) {
+                directory.note_renewal(from);
+            }
             directory.drive(|machine, now| machine.handle_message(now, from, message));
         });
         let directory = this.clone();
@@ -115,6 +122,7 @@ impl Directory {
         spawn_local(this.clone().keep_time());
         spawn_local(this.clone().hedge());
         this.watch_silence();
+        this.watch_health();
         this
     }
 
@@ -145,6 +153,12 @@ impl Directory {
         self.round_trips.set(round_trips);
     }
 
+    /// What was asked of the shard of `slot` at `asked` has been answered, or is overdue.
+    fn note_wait_for(&self, slot: Slot, asked: Instant) {
+        let owner = self.machine().topology().shard_at(slot).map(|it| it.owner);
+        owner.into_iter().for_each(|owner| self.note_exchange(owner, asked.elapsed(), 0));
+    }
+
     /// A position that the shard of `slot` is known to have passed.
     pub(crate) fn last_heard(&self, slot: Slot) -> Stamp {
         let shard = self.machine().topology().shard_at(slot).map(|it| it.shard);
@@ -153,19 +167,6 @@ impl Directory {
 
     pub(crate) fn listen(&self, listener: impl Fn(&News) + 'static) {
         self.listeners.borrow_mut().push(Box::new(listener));
-    }
-
-    /// Whether `node` has ended, has lost all of its shards for its silence, or had none and is silent.
-    pub(crate) fn seems_dead(&self, node: NodeId) -> bool {
-        let machine = self.machine();
-        machine.topology().is_proved_dead(node)
-            || machine.topology().is_deposed(node)
-            || self.silent.borrow().contains(&node)
-    }
-
-    /// The members that [seem dead](Self::seems_dead).
-    pub(crate) fn silent_members(&self) -> BTreeSet<NodeId> {
-        self.machine().topology().members().map(|it| it.id).filter(|it| self.seems_dead(*it)).collect()
     }
 
     pub(crate) fn update(self: &Rc<Self>, update: Update) {
@@ -201,6 +202,7 @@ impl Directory {
         self.carry_out();
         if let Some(Ok((verdict, outcome))) = self.wait_on(slot, deadline, receiver).await {
             self.note_round_trip(asked);
+            self.note_wait_for(slot, asked);
             return match verdict {
                 Verdict::Cancelled if !is_cancel => {
                     Err(Error::Unconfirmed("its shard was lost while it was under way".into()))
@@ -229,7 +231,12 @@ impl Directory {
     fn carry_out(self: &Rc<Self>) {
         while let Some(action) = { self.machine.borrow_mut().poll_action() } {
             match action {
-                Action::Send(to, message) => self.links.send(to, Channel::Directory, &message),
+                Action::Send(to, message) => {
+                    if matches!(message, Message::Beat) {
+                        self.note_beat(to);
+                    }
+                    self.links.send(to, Channel::Directory, &message)
+                }
                 Action::Answer(id, reply) => {
                     let caller = self.waiting.borrow_mut().remove(&id);
                     let (slot, on_reply) = caller.expect("every open request has a caller");

@@ -36,7 +36,12 @@ impl Directory {
                 Err(_) if until >= deadline || self.is_stranded(slot) || self.refusal().is_some() => {
                     return None;
                 }
-                Err(_) => until += STALLED_POLL,
+                Err(_) => {
+                    if until == now + STALLED_TIMEOUT {
+                        self.note_wait_for(slot, now);
+                    }
+                    until += STALLED_POLL
+                }
             }
         }
     }

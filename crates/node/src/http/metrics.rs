@@ -19,6 +19,7 @@ pub(super) fn render(figures: &Figures) -> String {
     for (name, value, help) in [
         ("ready", u64::from(status.ready), "Whether every slot has an owner, this node's shards have their groups, and its peers accept it."),
         ("draining", u64::from(figures.draining), "Whether this node is being emptied."),
+        ("degraded", u64::from(figures.degraded), "Whether its peers have found this node far slower than the rest."),
         ("certificate_expiry_timestamp_seconds", figures.certificate_expiry.map_or(0, unix_ms) / 1000, "When the first of the certificates in use expires, or 0 without one."),
         ("revoked_certificates", figures.revoked_certificates as u64, "Certificates on the list of revocations in use."),
         ("members", figures.members as u64, "Members of the cluster, running or not."),

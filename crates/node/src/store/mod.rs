@@ -81,8 +81,7 @@ impl Store {
     ) -> io::Result<Rc<Self>> {
         let fetcher = Fetcher::new(transport, memory.clone(), config.processors);
         let promises = fetcher.promises().clone();
-        let known = directory.clone();
-        fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));
+        fetcher.share_health(&directory);
         let manifests = Manifests::start(transport.links.clone(), memory.clone(), fetcher.clone());
         let possessions = Possessions::start(transport.links.clone(), memory.clone(), fetcher.clone());
         let disks =

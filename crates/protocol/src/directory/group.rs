@@ -65,7 +65,10 @@ impl Group {
             if hosts.len() > BACKUPS || group.probed.len() == MAX_PROBED {
                 break;
             }
-            if hosts.contains(&&candidate.host) || group.probed.contains(&candidate.id) {
+            if hosts.contains(&&candidate.host)
+                || group.probed.contains(&candidate.id)
+                || candidate.degraded && hosts.len() > 1
+            {
                 continue;
             }
             group.probed.push(candidate.id);
@@ -121,10 +124,18 @@ fn may_be_alone(me: &Member, topology: &Topology) -> bool {
 }
 
 /// The nearest in other racks, and then the whole ring. Probes are left for the latter, in case those racks are dead.
+///
+/// A degraded host would hold up every handover, so it is better only than no backup at all.
 fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item = &'a Member> {
-    let staying = || topology.successors(me.id.key).filter(|member| member.may_keep_shards());
+    let all = || topology.successors(me.id.key).filter(|member| member.may_keep_shards());
+    let staying = move || all().filter(|member| !member.degraded);
     let ring = move || staying().filter(|member| topology.has_seat(member.id.key));
     let others = staying().filter(|member| !topology.has_seat(member.id.key) && !member.silent);
     let nearby = ring().take(if me.rack.is_some() { RACK_HORIZON } else { 0 });
-    nearby.filter(|member| member.rack != me.rack).take(MAX_PROBED / 2).chain(ring()).chain(others)
+    nearby
+        .filter(|member| member.rack != me.rack)
+        .take(MAX_PROBED / 2)
+        .chain(ring())
+        .chain(others)
+        .chain(all().filter(|member| member.degraded))
 }

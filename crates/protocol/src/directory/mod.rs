@@ -363,6 +363,7 @@ impl Directory {
     pub fn could_keep(&self, now: Time, config: &ShardConfig) -> bool {
         let stays =
             |node: &NodeId| self.topology.member(node.key).is_some_and(|member| member.may_keep_shards());
+        let stays = |node: &NodeId| stays(node) && !self.topology.is_degraded(*node);
         let situation = situation!(self, now);
         stays(&self.settings.me)
             && !situation.is_stopping()

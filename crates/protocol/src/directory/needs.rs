@@ -166,6 +166,7 @@ impl Situation<'_> {
         match &replica.role {
             Role::Owner(log) => (self.may_regroup() && (log.fenced || self.has_better_group(config, log)))
                 .then_some(Plan::Replace),
+            Role::Backup if self.relieves(config) => Some(Plan::TakeOver),
             Role::Backup => {
                 let lapsed = self.leases.lapsed_for(self.now, config.owner)?;
                 let is_due = |wait| lapsed >= self.terms(seat - 1 + wait);
@@ -176,6 +177,16 @@ impl Situation<'_> {
                 >= self.leases.term() * (ABANDONED_TERMS + seat))
                 .then_some(Plan::Replace),
         }
+    }
+
+    /// Whether the owner is degraded, and this node is the first of its backups that could do better.
+    fn relieves(&self, config: &ShardConfig) -> bool {
+        let is_fit =
+            |node: &&NodeId| self.topology.member(node.key).is_some_and(|it| !it.degraded && !it.draining);
+        self.topology.is_degraded(config.owner)
+            && config.backups.iter().find(is_fit) == Some(&self.settings.me)
+            && self.group.decided
+            && self.group.backups.iter().any(|backup| is_fit(&backup))
     }
 
     /// How many more terms this node leaves a silent owner to the other backup, because it has too many shards already.

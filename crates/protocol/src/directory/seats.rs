@@ -24,7 +24,7 @@ impl Topology {
     ///
     /// Seats are given in the racks that have the fewest. They are taken where there are the most, from those with the least range.
     pub fn wanted_owners(&self, is_fit: impl Fn(&Member) -> bool) -> BTreeSet<NodeKey> {
-        let staying = || self.members().filter(|member| member.may_keep_shards());
+        let staying = || self.members().filter(|member| member.may_keep_shards() && !member.degraded);
         if !self.is_large() {
             return staying().map(|member| member.id.key).collect();
         }

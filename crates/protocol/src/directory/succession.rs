@@ -262,7 +262,9 @@ fn first_config_id(me: NodeId) -> ConfigId {
 }
 
 fn ask_for_seals(handover: &Handover, situation: &Situation, out: &mut Outbox) {
-    let owner_gone = handover.old.as_ref().is_some_and(|old| situation.leases.owner_is_gone(old.owner));
+    // A degraded owner goes on beating, so its lease would never end.
+    let has_no_lease = |owner| situation.leases.owner_is_gone(owner) || situation.topology.is_degraded(owner);
+    let owner_gone = handover.old.as_ref().is_some_and(|old| has_no_lease(old.owner));
     handover.ask_for_seals(owner_gone, large_replica(handover, situation, out), situation.topology, out);
 }
 

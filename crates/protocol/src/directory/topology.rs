@@ -15,6 +15,8 @@ pub struct Topology {
     transient: usize,
     /// The last life of each node that has expired, or that an operator has declared dead. That goes for the earlier ones too.
     forgotten: BTreeMap<NodeKey, Incarnation>,
+    /// The members that are marked so.
+    degraded: BTreeSet<NodeKey>,
     shards: BTreeMap<ShardId, ShardConfig>,
     /// The last life of each node that was seen to lose a shard.
     former_owners: BTreeMap<NodeKey, Incarnation>,
@@ -92,6 +94,11 @@ impl Topology {
     /// Every member, running or not.
     pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> {
         self.members.values()
+    }
+
+    /// The members that are marked as degraded.
+    pub fn degraded(&self) -> impl Iterator<Item = NodeId> {
+        self.degraded.iter().map(|key| self.members[key].id)
     }
 
     /// The newest life of a node.
@@ -192,6 +199,8 @@ impl Topology {
 
     pub(crate) fn learn_member(&mut self, member: Member) {
         if !self.is_proved_dead(member.id) {
+            self.degraded.remove(&member.id.key);
+            self.degraded.extend(member.degraded.then_some(member.id.key));
             self.transient += usize::from(member.transient);
             let earlier = self.members.insert(member.id.key, member);
             self.transient -= usize::from(earlier.is_some_and(|it| it.transient));
@@ -200,6 +209,7 @@ impl Topology {
 
     pub(crate) fn forget_member(&mut self, key: NodeKey) {
         if let Some(member) = self.members.remove(&key) {
+            self.degraded.remove(&key);
             self.transient -= usize::from(member.transient);
             self.forget(member.id);
         }
@@ -234,7 +244,10 @@ impl Topology {
             if self.owners[&owner] == 0 {
                 self.owners.remove(&owner);
             }
-            if owner != config.owner {
+            if self.is_degraded(owner) {
+                // It has not been found silent, and must not seem so once its mark is lifted.
+                self.former_owners.remove(&owner.key);
+            } else if owner != config.owner {
                 let last = self.former_owners.entry(owner.key).or_insert(owner.incarnation);
                 *last = owner.incarnation.max(*last);
             }

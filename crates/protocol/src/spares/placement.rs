@@ -35,7 +35,8 @@ struct Placed {
 /// The nodes that may be standbys for `me`. They are on other hosts, and in other racks if there are any.
 pub fn candidates(topology: &Topology, me: NodeId) -> Vec<NodeId> {
     let Some(me) = topology.member(me.key) else { return Vec::new() };
-    let is_fit = |it: &&Member| it.host != me.host && !it.draining && !topology.is_deposed(it.id);
+    let is_fit =
+        |it: &&Member| it.host != me.host && !it.draining && !it.degraded && !topology.is_deposed(it.id);
     let (far, near): (Vec<_>, Vec<_>) =
         topology.members().filter(is_fit).partition(|it| me.rack.is_none() || it.rack != me.rack);
     (if far.is_empty() { near } else { far }).iter().map(|member| member.id).collect()

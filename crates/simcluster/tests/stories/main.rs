@@ -9,6 +9,7 @@ mod deltas;
 mod drives;
 mod emptied;
 mod fetches;
+mod gray;
 mod groups;
 mod handles;
 mod handovers;

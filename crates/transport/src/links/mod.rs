@@ -137,6 +137,8 @@ pub enum Channel {
     Witnesses,
     /// Whether a member should stay one.
     Expiry,
+    /// Complaints about a slow host, and the probes that examine it.
+    Health,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

@@ -58,6 +58,7 @@ use super::incoming::{IncomingChunk, Outcome};
 use super::promises::Promises;
 use super::transfer_handle::TransferHandle;
 use super::{Arrival, FetchError, Memory, Purpose};
+use crate::directory::{Directory, News};
 
 /// A node's fetches.
 pub struct Fetcher {
@@ -72,7 +73,8 @@ pub struct Fetcher {
     forwarding: Forwarding,
     promises: Rc<Promises>,
     transfers: RefCell<HashMap<TransferId, Arc<TransferHandle>>>,
-    is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
+    /// Judges the sources' health.
+    directory: OnceCell<Rc<Directory>>,
     own: OnceCell<OwnFragments>,
     ticking: Cell<bool>,
     fetched_bytes: Cell<u64>,
@@ -112,7 +114,7 @@ impl Fetcher {
             memory,
             plan: RefCell::new(Plan::new(limits)),
             transfers: RefCell::default(),
-            is_deposed: OnceCell::new(),
+            directory: OnceCell::new(),
             own: OnceCell::new(),
             ticking: Cell::new(false),
             fetched_bytes: Cell::new(0),
@@ -168,9 +170,14 @@ impl Fetcher {
         }
     }
 
-    /// Tells it how to know that the cluster has replaced a node, so that it need not find that out again.
-    pub fn recognise_deposed(&self, is_deposed: impl Fn(NodeId) -> bool + 'static) {
-        self.is_deposed.get_or_init(|| Box::new(is_deposed));
+    /// From now on it reports how long its transfers take, and goes by what the cluster knows of their sources.
+    pub(super) fn share_health(&self, directory: &Rc<Directory>) {
+        let (this, known) = (self.rc(), self.directory.get_or_init(|| directory.clone()).clone());
+        directory.listen(move |news| {
+            if matches!(news, News::Members) {
+                this.plan.borrow_mut().set_degraded(known.degraded_members());
+            }
+        });
     }
 
     /// Lets long fetches leave out what is on this node's drives.
@@ -351,6 +358,7 @@ impl Fetcher {
         }
         let (streams, this) = (self.streams.clone(), self.clone());
         let began = self.promises.began(batch.iter().map(|incoming| incoming.id));
+        let (started, bytes) = (Instant::now(), batch.iter().map(IncomingChunk::bytes).sum());
         let guard = handle.cancel_on_drop();
         let (done, moving) = oneshot::channel();
         let job =
@@ -363,6 +371,12 @@ impl Fetcher {
         spawn_local(async move {
             let (outcomes, failure) = moving.await.unwrap_or((Vec::new(), Some(Failure::Broken)));
             drop(guard);
+            // Background transfers wait for all others.
+            if let Some(directory) =
+                this.directory.get().filter(|_| urgency == Urgency::Turn && failure.is_none())
+            {
+                directory.note_exchange(source, started.elapsed(), bytes);
+            }
             this.transfers.borrow_mut().remove(&id);
             if !outcomes.is_empty() {
                 this.plan.borrow_mut().heard(source);
@@ -401,8 +415,8 @@ impl Fetcher {
             plan.progressed(id);
         }
         plan.tick(Instant::now(), |source| self.links.pulse(source));
-        if let Some(is_deposed) = self.is_deposed.get() {
-            plan.give_up_deposed(Instant::now(), is_deposed);
+        if let Some(directory) = self.directory.get() {
+            plan.give_up_deposed(Instant::now(), |node| directory.machine().topology().is_deposed(node));
         }
     }
 

@@ -118,6 +118,13 @@ impl Plan {
         }
     }
 
+    /// These sources are degraded now, and no others.
+    pub(super) fn set_degraded(&mut self, degraded: Vec<NodeId>) {
+        if std::mem::replace(&mut self.sources.degraded, degraded) != self.sources.degraded {
+            self.change_all(|_| ());
+        }
+    }
+
     /// `source` has answered something.
     pub(super) fn heard(&mut self, source: NodeId) {
         self.sources.heard(source);
@@ -327,7 +334,7 @@ impl Plan {
         if wanted.is_hopeless() {
             self.chunks.remove(&chunk);
             self.actions.push_back(Action::Miss(chunk));
-        } else if wanted.chunk.stripe.is_some() && wanted.awaited().all(|id| self.sources.is_suspect(id)) {
+        } else if wanted.chunk.stripe.is_some() && wanted.awaited().all(|id| self.sources.is_unreliable(id)) {
             self.actions.push_back(Action::Late(chunk));
         }
     }

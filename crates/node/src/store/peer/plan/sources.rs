@@ -31,6 +31,8 @@ pub(super) struct Sources {
     watched: HashMap<NodeId, Watch>,
     shunned_until: HashMap<NodeId, Instant>,
     last_tick: Option<Instant>,
+    /// Those that the cluster has marked so. They are the last resort.
+    pub(super) degraded: Vec<NodeId>,
 }
 
 /// What a source's quiet now calls for.
@@ -69,6 +71,11 @@ impl Sources {
 
     pub(super) fn is_suspect(&self, source: NodeId) -> bool {
         self.watched.get(&source).is_some_and(Watch::is_suspect)
+    }
+
+    /// Whether nothing should be left to `source` alone.
+    pub(super) fn is_unreliable(&self, source: NodeId) -> bool {
+        self.is_suspect(source) || self.degraded.contains(&source)
     }
 
     /// The sources that have been silent for [`DEPOSED_TICKS`].

@@ -154,7 +154,7 @@ impl Wanted {
     pub(super) fn widen(&mut self, sources: &Sources, mut ask: impl FnMut(NodeId, Question)) {
         let start_over = self.holders().next().is_none() && self.blocks.take().is_some();
         let needed = if self.question == Question::Inline { 1 } else { MAX_STRIPES };
-        let mut in_play = self.awaited().filter(|&id| !sources.is_suspect(id)).count();
+        let mut in_play = self.awaited().filter(|&id| !sources.is_unreliable(id)).count();
         let forwarders: SmallVec<[_; 2]> = self.forwarders().filter(|&id| !sources.is_suspect(id)).collect();
         for candidate in &mut self.candidates {
             let is_relieved = matches!(candidate.role, Role::Referrer(to) if forwarders.contains(&to));
@@ -166,7 +166,7 @@ impl Wanted {
             let forwards = candidate.role == Role::Forwarder;
             if (forwards || in_play < needed) && candidate.standing == Standing::Unasked {
                 candidate.standing = Standing::Asked;
-                in_play += usize::from(!sources.is_suspect(candidate.id));
+                in_play += usize::from(!sources.is_unreliable(candidate.id));
                 let question = if candidate.has_referred { Question::Pull } else { self.question };
                 ask(candidate.id, if forwards { Question::Forward } else { question });
             }
@@ -187,19 +187,23 @@ impl Wanted {
         let answering = || self.candidates.iter().filter(|it| !sources.is_suspect(it.id));
         let holding = move || answering().filter(|it| it.standing == Standing::Holds);
         let chain = answering().next().and_then(|best| match best.role {
-            Role::Referrer(to) if !sources.is_suspect(to) && self.is_forwarded_by(to) => Some(to),
+            Role::Referrer(to) if !sources.is_unreliable(to) && self.is_forwarded_by(to) => Some(to),
             _ => None,
         });
         let is_chosen = move |candidate: &&Candidate| match candidate.role {
             // The others may well be earlier members of that chain, whose links are taken by those behind them.
             _ if chain.is_some() => chain == Some(candidate.id),
+            _ if sources.degraded.contains(&candidate.id) => !answering().any(|it| {
+                matches!((it.role, it.standing), (Role::Source, Standing::Asked | Standing::Holds))
+                    && !sources.is_unreliable(it.id)
+            }),
             Role::Source | Role::Forwarder => true,
-            Role::Referrer(to) => sources.is_suspect(to) || !self.is_forwarded_by(to),
+            Role::Referrer(to) => sources.is_unreliable(to) || !self.is_forwarded_by(to),
             Role::Straggler => answering()
                 .filter(|it| {
                     it.standing == Standing::Holds || it.has_referred && it.standing == Standing::Asked
                 })
-                .all(|it| it.role == Role::Straggler),
+                .all(|it| it.role == Role::Straggler || sources.is_unreliable(it.id)),
         };
         holding().filter(is_chosen).map(|it| it.id)
     }

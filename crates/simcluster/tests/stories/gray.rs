@@ -1,0 +1,128 @@
+//! A host that answers badly gives up its shards and its place as a source, and only such a host does.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::{join_all, try_join_all};
+use tensorkeel_core::NodeKey;
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
+use tokio::time::{Instant, sleep};
+
+const SICK: usize = 0;
+const OTHERS: [usize; 4] = [1, 2, 3, 4];
+const DELAY: Duration = Duration::from_millis(30);
+
+/// Whether `host` is the owner or a backup of any shard.
+async fn is_in_a_group(sim: &Sim, host: usize) -> Result<bool> {
+    let (map, node) = (sim.client(1).map().await?, NodeKey::of(&sim.client(host).node()));
+    Ok(map.shards.iter().flat_map(|shard| shard.members()).any(|it| it.key == node))
+}
+
+/// Agents on the healthy hosts put and read blocks for so many `seconds`. Gives the longest turn, unless one has failed.
+async fn take_turns(sim: &Sim, phase: u64, seconds: u64) -> Result<Duration> {
+    let end = Instant::now() + Duration::from_secs(seconds);
+    let agent = async |agent: usize| {
+        let (mut outcomes, mut first) = (Vec::new(), (phase * 10 + agent as u64) << 20);
+        while Instant::now() < end {
+            let (began, numbers) = (Instant::now(), first..first + 256);
+            let turn = async {
+                sim.cache(OTHERS[agent % 4]).put(numbers.clone().map(|it| block(it, 24)).collect()).await?;
+                let view =
+                    sim.cache(OTHERS[(agent + 1) % 4]).resolve(&Vec::from_iter(numbers.map(key))).await?;
+                ensure!(view.missed() == 0);
+                Ok(began.elapsed())
+            };
+            outcomes.push(turn.await);
+            first += 256;
+            sleep(Duration::from_millis(500)).await;
+        }
+        outcomes
+    };
+    let mut outcomes = join_all((0..8).map(agent)).await.into_iter().flatten();
+    outcomes.try_fold(Duration::ZERO, |longest, took| Ok(longest.max(took?)))
+}
+
+async fn gives_up_its_shards_until_it_is_well(harm: impl Fn(&Sim)) -> Result<()> {
+    let sim = Sim::start(Shape { memory_bytes: 64 << 20, ..Shape::in_memory(5) }).await;
+    let calm = take_turns(&sim, 0, 2).await?;
+
+    harm(&sim);
+    let mut phase = 1;
+    sim.within(Duration::from_secs(300), async || {
+        phase += 1;
+        drop(take_turns(&sim, phase, 4).await);
+        ensure!(!is_in_a_group(&sim, SICK).await?);
+        Ok(())
+    })
+    .await?;
+    drop(take_turns(&sim, phase + 1, 10).await);
+
+    let longest = take_turns(&sim, 1, 20).await?;
+    assert!(longest < 3 * calm, "{longest:?} against {calm:?}");
+    assert!(!is_in_a_group(&sim, SICK).await?);
+
+    sim.heal();
+    sim.starve(SICK, Duration::ZERO);
+    sim.eventually(async || {
+        ensure!(sim.client(SICK).status().await?.owned_shards > 0 && is_in_a_group(&sim, SICK).await?);
+        Ok(())
+    })
+    .await
+}
+
+#[test]
+fn a_host_that_gets_no_large_packets_gives_up_its_shards() {
+    let harm = |sim: &Sim| sim.harm_links(&OTHERS, &[SICK], LinkFault::LosesLargePackets);
+    story(async move || gives_up_its_shards_until_it_is_well(harm).await);
+}
+
+#[test]
+fn a_host_with_a_slow_link_gives_up_its_shards() {
+    let harm = |sim: &Sim| sim.harm_links(&[SICK], &OTHERS, LinkFault::Slow(DELAY));
+    story(async move || gives_up_its_shards_until_it_is_well(harm).await);
+}
+
+#[test]
+fn a_starved_host_gives_up_its_shards() {
+    story(async || gives_up_its_shards_until_it_is_well(|sim| sim.starve(SICK, 8 * DELAY)).await);
+}
+
+#[test]
+fn a_degraded_host_is_a_source_only_of_what_no_other_has() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
+        sim.cache(SICK).open("shared").await?.append(blocks(0..2)).await?;
+        sim.cache(SICK).open("alone").await?.append(blocks(1000..1300)).await?;
+        sim.cache(1).read("shared").await?;
+
+        sim.harm_links(&[SICK], &OTHERS, LinkFault::Slow(DELAY));
+        sim.rest(20).await;
+
+        let began = Instant::now();
+        assert_eq!(sim.cache(2).read("shared").await?.len(), 2);
+        assert!(began.elapsed() < DELAY);
+        assert_eq!(sim.cache(2).read("alone").await?.len(), 300);
+        Ok(())
+    });
+}
+
+async fn nobody_is_marked(harm: impl Fn(&Sim)) -> Result<()> {
+    let sim = Sim::start(Shape { memory_bytes: 64 << 20, ..Shape::in_memory(5) }).await;
+    harm(&sim);
+    for phase in 0..15 {
+        drop(take_turns(&sim, phase, 3).await);
+        for host in sim.running() {
+            let member = sim.catalog().member(&sim.client(host).node()).await?;
+            ensure!(member.is_some_and(|it| !it.degraded), "host {host} is marked");
+        }
+    }
+    let seated = try_join_all((0..5).map(|host| is_in_a_group(&sim, host))).await?;
+    ensure!(seated == [true; 5]);
+    Ok(())
+}
+
+#[test]
+fn nobody_is_marked_if_all_hosts_are_starved_or_only_one_path_is_slow() {
+    story(async || nobody_is_marked(|sim| (0..5).for_each(|host| sim.starve(host, 4 * DELAY))).await);
+    story(async || nobody_is_marked(|sim| sim.harm_links(&[SICK], &[4], LinkFault::Slow(DELAY))).await);
+}
