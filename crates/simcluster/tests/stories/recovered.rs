@@ -259,3 +259,37 @@ fn a_free_that_the_lone_backup_has_missed_leaves_no_confirmed_list() {
         Ok(())
     });
 }
+
+#[test]
+fn a_turn_finds_its_recovered_list_and_what_it_has_put_during_the_outage() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let (Scene { sim, group, others, .. }, [name]) = (&scene, scene.names());
+        let (cache, mut prompt) = (sim.cache(others[0]), keys(&(0..100)));
+        cache.open(&name).await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+
+        group[..2].iter().for_each(|host| sim.kill(*host));
+        sim.rest(1).await;
+        let turn = cache.turn(&name).await?;
+        turn.resolve(&prompt[..]).await?;
+        for number in 1000..1008 {
+            if !turn.append(prompt.len() as u32, blocks(number..number + 1)).await?.is_empty() {
+                prompt.push(key(number));
+            }
+            sim.rest(1).await;
+        }
+        group[..2].iter().for_each(|host| sim.restart(*host));
+
+        sim.eventually(async || {
+            let turn = cache.turn(&name).await?;
+            let view = turn.resolve(&prompt[..]).await?;
+            assert!(view.len() >= 100 && view.stale(), "{} blocks", view.len());
+            ensure!(!turn.fell_back() && view.missed() == 0);
+            Ok(turn.adopt().await?)
+        })
+        .await?;
+        assert_eq!(cache.read(&name).await?.len() as usize, prompt.len());
+        Ok(())
+    });
+}
