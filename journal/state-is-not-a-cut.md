@@ -48,8 +48,22 @@ These are the runs of [rewinds.md](rewinds.md#what-it-gains), with their caveats
 
 So the time is gained by the rewinds, and marking state saves a fifth of the writes. No state was missed.
 
+## The adapters
+
+vLLM and transformers put each checkpoint and also appended it, so it was written twice. The latest is now the session's state. It leaves the device after the blocks, in an append of its own,
+so the copy remembers where the replaced state stood. Sending it in batches would have given each batch its own milestones, so the adapter gathers it first.
+
+They find it by the keys of the prefix and the state together. That needs no new call, and works for a decoder or a fork that does not know the session.
+
+State alone would take from a rewind the checkpoint of the turn before. Without drives there is no wear to spare and no milestone, so there every checkpoint is still put too.
+
+SGLang has no sessions, so its states are puts. One of over 64 MiB was never stored, and is now cut into blocks.
+
+## After drive groups
+
+HYBRID
+
 ## Left
 
-The adapters do not use this yet. They put every checkpoint by its keys, which writes it.
 The replayer charges a missed state its whole context, and does not step back, so milestones only cost it writes.
-A truncate leaves the milestones behind it until the session is freed, as it leaves checkpoints that were put.
+A turn's first blocks replace the old state. If it is aborted before its new one is saved, the next turn goes back to a milestone.

@@ -15,7 +15,46 @@ It costs a pass over 48 bytes a chunk on the sender and on each replica, which w
 The first attempt also raised the frame to 80 MiB, for keys of 256 bytes. In one run with such keys, on a debugging build and a busy machine, four shards were taken over and the search found nothing.
 So the keys of a call keep their old bound of 16 MiB together, and the frame its 32 MiB.
 
+## A search sends only the keys that it adds
+
+Eight ranks of 62,500 keys sent 16 MB a turn, and the node decoded and compared all of it.
+
+| option | why not |
+|---|---|
+| The node remembers the answer, and the client searches for the rest. Not built | A session's blocks are found only at their positions, a put needs the whole prefix that it follows, and a remembered answer can outlast a free |
+| One rank sends the keys, and the others a digest. Not built | It leaves 2 MB a turn, and gains an only rank nothing |
+| **The node remembers the question** | |
+
+The client sends a digest for each 256 keys, and the keys after the last. The node restores the list from an earlier search, or says how much it lacks. So the client keeps no state,
+and nothing below the dispatcher changes. Other ranks wait while one sends what was lacking. Ranks then hold the same list, so comparing their searches takes no pass.
+
+## Ranks share a view
+
+A session's resolve makes six passes over its chunks, and each rank made them. Waiting for all ranks, as searches do, would delay a turn at home by up to 5 ms.
+Instead a later rank is given the first one's view, if that is still pinned and the copy has not changed.
+
+## Keys are one string
+
+The Python client made an object for each key, and copied those twice. It now copies the list's bytes once, end to end.
+Remembering a list by the identity of its items would be quicker in the benchmark alone: an engine's worker gets new objects with every request.
+
+## What it gains
+
+RESULTS
+
+## A turn at home still makes two commits
+
+An open takes effect at one moment, confirmed by the owner and a backup. That is what keeps a turn from serving a freed session as current, and from being superseded by an open that came before it.
+None of these was built:
+
+| option | what it costs |
+|---|---|
+| Trust the local copy, and let the append confirm it | While a notice is lost or on its way, a turn serves freed blocks unmarked, and then loses its new ones to `Moved` |
+| The same, and open again on `Moved` | An earlier turn could take the session back from a later one |
+| Ask the owner without logging | A deposed owner answers too. Asking its backup as well takes the messages of a commit |
+| A lease for each home | Every free and every open elsewhere would wait for the home, or for a clock |
+
 ## What is left
 
-- A turn at home still makes two commits. Its open fences earlier handles, and confirms that no other host has taken the session. Leaving it out needs another way to do both.
-- A search by keys still names every key, and a resolve still pins every chunk.
+- The node still compares every key of a search with the manifests, once for all ranks, and an open and an append each pass over the session's chunks.
+- A client must read each key that it is given. The adapters' own loops over blocks cost far more than that.
