@@ -45,6 +45,8 @@ With it they make no more than one rank. Keeping the first rank's answer for the
 - vLLM's workers each had a circuit breaker. With a barrier, breakers that open at different times could make each other's trials fail for ever, and so could a queue that is one timeout behind.
   This was reasoned, not seen. The scheduler now pauses saves for all ranks (`vllm/rounds.py`).
 
+- SGLang has no scheduler that could do so. Its ranks' pauses end at the same tick of their host's clock (`SharedPause`). A write that falls on the tick can cost one more period, which is why vLLM keeps its rounds.
+
 ## Results
 
 `harbor --hosts 12 --load 0.3`, one seed, on a debugging build and a busy machine, so only the counts mean anything. No turn failed, and no block was wrong or missed.
@@ -54,9 +56,17 @@ With it they make no more than one rank. Keeping the first rank's answer for the
 | with sessions | 12.40 | 12.39 |
 | by keys | 21.77 | 22.07 |
 
+With `--hosts 50 --load 0.5` for 10 s, under the same conditions, they were 14.58 and 14.55. There the replayer opened its session at every turn, as the adapters do.
+
+`workday --shrink 4`, cut after 45 s, on a quiet machine of 32 cores that ran three traces at once. No block was missed or wrong.
+
+| seeds 941, 942 and 943 | one rank | eight ranks |
+|---|---|---|
+| `tail_ms` | 424, 506, 395 | 433, 491, 404 |
+| median, ms | 1.7, 2.0, 1.9 | 3.1, 3.4, 3.2 |
+
 ## What is left
 
-- SGLang and LMCache still have a namespace for each rank. SGLang has no one place that could decide for all ranks whether to save. LMCache's server stores each rank's objects in calls of their own.
+- LMCache still has a namespace for each rank. Its one server stores each rank's objects in tasks of their own, in any order and grouping, so the adapter would have to hold one rank's until the others' came.
 - An engine that spans hosts has a record on each, and a policy may still move one alone.
-- Each rank sends all the keys of a search, and the node decodes them all.
 - A rank cannot repeat a write alone. A repeat by all ranks needs room for a second copy, which one rank's repeat does not.

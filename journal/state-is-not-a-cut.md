@@ -61,7 +61,7 @@ SGLang has no sessions, so its states are puts. One of over 64 MiB was never sto
 
 ## After drive groups
 
-HYBRID
+Drive groups [broke milestones](bug-milestone-in-another-group.md), and `hybrid` with them.
 
 ## Left
 

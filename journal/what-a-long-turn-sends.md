@@ -40,7 +40,20 @@ Remembering a list by the identity of its items would be quicker in the benchmar
 
 ## What it gains
 
-RESULTS
+`bench/long_turns.py`: eight ranks of 62,500 keys, in milliseconds of processor time a turn. Three alternating runs on a quiet machine of 32 cores, against commit 7253b84f.
+
+| | before | after | one rank, after (one run) | aim |
+|---|---|---|---|---|
+| node, session at home | 4.3 to 4.6 | 2.9 to 3.0 | 1.1 | 1 |
+| node, by keys at home | 24.4 to 25.5 | 3.4 to 3.6 | 2.1 | 1 |
+| node, session on a new host | 60 to 63 | 54 to 62 | 68 | 60 |
+| node, by keys on a new host | 114 to 117 | 64 to 71 | 76 | 60 |
+| all clients, session at home | 42 to 43 | 17.4 to 18.5 | 2.2 | 3 |
+| all clients, by keys at home | 51 to 54 | 12.9 to 13.5 | 1.5 | 3 |
+
+The node's gain in a session is from shared views alone, and by keys from the digests alone. The clients' gain in a session is from the string of keys alone.
+The aims at home are missed. The node's largest entries in a profile are now the kernel's, for waking and being woken by eight processes. A client spends most of its time reading and comparing keys.
+The compiler had turned their fixed-length copy and comparison into calls. That was changed afterwards, and not timed.
 
 ## A turn at home still makes two commits
 

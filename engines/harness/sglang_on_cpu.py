@@ -64,9 +64,15 @@ def _install():
     torch.tensor, torch.zeros = _unpinned(torch.tensor), _unpinned(torch.zeros)
     torch.Tensor.pin_memory = lambda tensor: tensor
 
+    from sglang.srt.distributed.device_communicators import pynccl
     from sglang.srt.layers.attention.torch_native_backend import TorchNativeAttnBackend as Attention
     from sglang.srt.mem_cache.pool_host import mha
+    from sglang.srt.utils import numa_utils
 
+    # Several ranks would want a NUMA node each, and NCCL.
+    bind = numa_utils.init_threads_binding
+    numa_utils.init_threads_binding = lambda **options: bind(numa_index=0, world_size=1)
+    pynccl.PyNcclCommunicator = lambda **options: None
     Attention.forward_extend = _reading_windows(Attention.forward_extend)
     Attention.forward_decode = _reading_windows(Attention.forward_decode)
     mha.transfer_kv_direct = _copy_tokens

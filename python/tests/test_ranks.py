@@ -3,12 +3,13 @@
 import os
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from typing import TypeVar
 
 import pytest
 import tensorkeel as tk
 from support import KIB, MIB, Contents, fresh, holds, retried, until
-from tensorkeel.engines.ranks import Member, part_of
+from tensorkeel.engines.ranks import Member, SharedPause, part_of
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -114,3 +115,16 @@ def test_workers_share_with_those_on_their_host_as_far_as_a_block_goes() -> None
     assert parts("aaa", "012", 30 * MIB) == [(0, 0, 2), (0, 1, 2), (1, 0, 1)]
     alone = Member("a", "engine/0")
     assert part_of(alone, [alone, alone], MIB) == (alone.namespace, 0, 1)
+
+
+def test_ranks_that_failed_at_different_times_resume_together(monkeypatch: pytest.MonkeyPatch) -> None:
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr("tensorkeel.engines.ranks.time", clock)
+    pauses = [SharedPause(timeout=5), SharedPause(timeout=5)]
+    for pause, start in zip(pauses, [101, 108], strict=True):
+        clock.now = start
+        pause.call(lambda: setattr(clock, "now", clock.now + 5))
+
+    for now, expected in (119.9, None), (120, "stored"):
+        clock.now = now
+        assert [pause.call(lambda: "stored") for pause in pauses] == [expected] * 2

@@ -2,11 +2,14 @@
 
 import secrets
 import socket
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from tensorkeel.engines import identity
+
+T = TypeVar("T")
 
 MAX_BLOCK_BYTES = 64 << 20
 _MAX_RANKS = 64
@@ -28,6 +31,33 @@ class Part(NamedTuple):
     namespace: str
     rank: int = 0
     ranks: int = 1
+
+    @property
+    def max_bytes(self) -> int:
+        """The most that its part of a block can have."""
+        return MAX_BLOCK_BYTES // self.ranks
+
+
+class SharedPause:
+    """A circuit breaker for ranks that write in the same order, and have no scheduler in common.
+
+    A rank that has waited in vain is one timeout behind, so the others would wait in vain for it next. Pauses
+    of a fixed length would end apart, and begin that again. These all end at a tick of the host's clock.
+    """
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout, self._period = timeout, 4 * timeout
+        self._paused_in: float | None = None
+
+    def call(self, write: Callable[[], T | None]) -> T | None:
+        """The result of ``write``. It is `None`, and not tried, if one has failed slowly in this period."""
+        start = time.monotonic()
+        if not self._period or start // self._period == self._paused_in:
+            return None
+        result = write()
+        if result is None and time.monotonic() - start > self._timeout / 2:
+            self._paused_in = start // self._period
+        return result
 
 
 def member(namespace: str) -> Member:

@@ -17,6 +17,7 @@ from itertools import islice
 from typing import Any, TypeVar
 
 import torch
+from sglang.srt.distributed.parallel_state import get_attn_tp_group
 from sglang.srt.distributed.utils import get_pp_layer_partition
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
@@ -28,11 +29,10 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.runtime_context import get_exec, get_lora, get_mm, get_model, get_observability
 
 import tensorkeel as tk
-from tensorkeel.engines import identity, sglang_plugin, sglang_updates, sglang_variations
+from tensorkeel.engines import identity, ranks, sglang_plugin, sglang_updates, sglang_variations
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.provenance import FIRST
-from tensorkeel.engines.ranks import MAX_BLOCK_BYTES
 
 T = TypeVar("T")
 
@@ -57,6 +57,7 @@ class TensorkeelStorage(HiCacheStorage):
         self._config = config
         self._options = config.extra_config or {}
         self._layer = Layer.from_options(self._options)
+        self._part, self._pause = ranks.Part(""), ranks.SharedPause(self._layer.timeout)
         self._weights: str | None = None
         self._namespace: str | None = None
         """That of `_weights`."""
@@ -66,6 +67,7 @@ class TensorkeelStorage(HiCacheStorage):
 
     def register_mem_pool_host(self, pool: Any) -> None:
         super().register_mem_pool_host(pool)
+        self._join_ranks(pool)
         # With `interface_v1`, bytes go between SGLang's pool and the node in one copy. It is SGLang's own
         # switch, and so off unless given. Set it, with a `page_first` layout (docs/sglang.md). No gain was
         # measured, and no journal entry covers it.
@@ -92,7 +94,9 @@ class TensorkeelStorage(HiCacheStorage):
         layout = [type(host_pool).__name__, host_pool.layout, host_pool.size_per_token, dtypes, rank]
         # A page has a request's state for all layers, which may exceed a block.
         first, size = f"{name}/{identity.digest(layout)}", host_pool.get_dummy_flat_data_page().nbytes
-        self._suffixes[name] = [f"{first}/{at}" if at else first for at in range(0, size, MAX_BLOCK_BYTES)]
+        self._suffixes[name] = [
+            f"{first}/{at}" if at else first for at in range(0, size, self._part.max_bytes)
+        ]
 
     def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
         """The longest prefix after which each further pool has the pages that it needs."""
@@ -117,7 +121,7 @@ class TensorkeelStorage(HiCacheStorage):
         for transfer in transfers:
             pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
             page, loaded = pool.get_dummy_flat_data_page(), 0
-            places = page.view(torch.uint8).split(MAX_BLOCK_BYTES)
+            places = page.view(torch.uint8).split(self._part.max_bytes)
             blocks = self._attempt(partial(tk.Cache.resolve, keys=keys, timeout=self._layer.timeout)) or ()
             for start in _page_starts(pool, transfer):
                 parts = blocks[loaded * len(places) : (loaded + 1) * len(places)]
@@ -137,7 +141,7 @@ class TensorkeelStorage(HiCacheStorage):
             parts = [
                 part.numpy()
                 for start in _page_starts(pool, transfer)
-                for part in pool.get_data_page(start).view(torch.uint8).flatten().split(MAX_BLOCK_BYTES)
+                for part in pool.get_data_page(start).view(torch.uint8).flatten().split(self._part.max_bytes)
             ]
             stored = self._put(partial(tk.Cache.put, keys=keys, buffers=parts, timeout=self._layer.timeout))
             results[transfer.name] = [stored is not None] * len(transfer.keys or ())
@@ -188,13 +192,36 @@ class TensorkeelStorage(HiCacheStorage):
     def close(self) -> None:
         self._layer.close()
 
+    def _join_ranks(self, pool: Any) -> None:
+        """The ranks on a host share their records, if each backs up its own part of every page."""
+        config = self._config
+        if (
+            config.tp_size == 1
+            or config.attn_cp_size > 1
+            or config.is_rank_replicated
+            or config.kv_sharded_store
+            or config.storage_writer_override is not None
+        ):
+            return
+        own, group = ranks.member(f"ranks/{config.tp_rank}"), get_attn_tp_group()
+        members = [own] * group.world_size
+        torch.distributed.all_gather_object(members, own, group=group.cpu_group)
+        self._part = part = ranks.part_of(own, members, pool.page_size * pool.size_per_token)
+        self._layer.close()
+        self._layer = Layer.from_options(
+            self._options, rank=part.rank, ranks=part.ranks, engine=members[0].name
+        )
+
     def _attempt(self, call: Callable[[tk.Cache], T]) -> T | None:
         namespace = self._namespace_in_use()
         return None if namespace is None else self._layer.attempt(namespace, call)
 
     def _put(self, call: Callable[[tk.Cache], T]) -> T | None:
         namespace = self._namespace_in_use()
-        return None if namespace is None else self._layer.write(namespace, call)
+        if namespace is None:
+            return None
+        put = partial(self._layer.write, namespace, call)
+        return self._pause.call(put) if self._layer.has_other_ranks else put()
 
     def _namespace_in_use(self) -> str | None:
         with self._moving:
@@ -222,7 +249,7 @@ class TensorkeelStorage(HiCacheStorage):
         if weights != FIRST:
             # That name may also stand for hooks or experts, which stay as they were.
             name = identity.digest([name, weights]) if name else weights
-        return _namespace(self._config, self.mem_pool_host, name, self._parts, **variations)
+        return _namespace(self._config, self.mem_pool_host, name, self._parts, self._part, **variations)
 
     def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:
         return [f"{key}/{suffix}".encode() for key in keys or () for suffix in self._suffixes[pool]]
@@ -323,7 +350,9 @@ def _dtype(config: Any) -> str:
     return str(config.model_name.rpartition("dtype_")[2])
 
 
-def _namespace(config: Any, pool: Any, weights: str | None, parts: int, **variations: object) -> str | None:
+def _namespace(
+    config: Any, pool: Any, weights: str | None, parts: int, part: ranks.Part, **variations: object
+) -> str | None:
     """`None` if the engine may have other weights than any that could be named."""
     model, lora, media = get_model(), get_lora(), get_mm()
     if not weights and (
@@ -351,6 +380,8 @@ def _namespace(config: Any, pool: Any, weights: str | None, parts: int, **variat
         return None
     # Where all ranks have the same cache, one writes and all read.
     rank = config.dcp_rank if config.is_rank_replicated else config.tp_rank
+    if part.ranks > 1:
+        rank = part.namespace.rpartition("/")[2]
     layout = {
         "sglang": version("sglang"),
         "model": [model.dtype, model.quantization, model.json_model_override_args, model.context_length],

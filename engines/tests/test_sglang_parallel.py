@@ -1,0 +1,43 @@
+"""Tensor parallelism in SGLang: the ranks share one record, in which each has its part of every block."""
+
+import re
+
+from harness.models import TINY
+from harness.process import running, until
+from harness.sglang_server import Sglang
+from recording import calls
+from support import altered, cluster_of, prompt
+
+
+def test_two_ranks_store_each_page_once_and_load_their_own_parts():
+    with cluster_of(1) as cluster:
+        engine = Sglang(
+            TINY, cluster.socket(0), flags=["--tp-size", 2, "--disable-custom-all-reduce"], module="recording"
+        )
+        with running(engine):
+            assert set(re.findall(r"in the namespace (\S+)", engine.log)) == {engine.namespace}
+            client, tokens = cluster.connect(0), prompt("parallel")
+            cold, _ = engine.generate(tokens)
+
+            def stored():
+                return list(dict.fromkeys(key for put in calls(engine, "put") for key in put.keys))
+
+            def take_turn():
+                engine.open("/flush_cache?timeout=60", {}).close()
+                return engine.generate(tokens)
+
+            # A page has keys and values for each of four layers.
+            until(lambda: len(stored()) == 20 * 8)
+            assert take_turn() == (cold, 640)
+
+            # The control: the last rank's parts are really used.
+            kept, last = (
+                client.cache(engine.namespace, rank=rank, ranks=2, any_ranks=True).resolve(stored())
+                for rank in range(2)
+            )
+            (keys, parts), cache = altered(last), client.cache(engine.namespace)
+            cache.drop()
+            cache.put(keys, [bytes(block.data) + part for block, part in zip(kept, parts, strict=True)])
+            wrong, cached = take_turn()
+            assert cached == 640
+            assert wrong != cold
