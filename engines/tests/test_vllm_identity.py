@@ -62,6 +62,32 @@ def test_an_adapter_that_was_trained_further_meets_no_block_of_its_old_self(site
     assert (same.cached_tokens, same.tokens) == (640, plain.tokens)
 
 
+def test_an_adapter_shares_its_blocks_until_other_files_are_loaded_under_its_name(site, tmp_path):
+    def load(engine, **options):
+        body = {"lora_name": "shared", "lora_path": str(tmp_path), **options}
+        engine.open("/v1/load_lora_adapter", body).close()
+
+    def take_turn(engine, seed):
+        answer = engine.generate(prompt(seed), model="shared")
+        engine.forget()
+        return answer.tokens, answer.cached_tokens
+
+    train(tmp_path, 0)
+    for engine in site.first, site.second:
+        load(engine)
+    cold, _ = take_turn(site.first, "before")
+    assert take_turn(site.second, "before") == (cold, 640)
+    assert site.second.generate(prompt("before")).cached_tokens == 0
+
+    train(tmp_path, 1)
+    load(site.first, load_inplace=True)
+
+    tokens, cached = take_turn(site.first, "before")
+    assert (cached, tokens != cold) == (0, True)
+    take_turn(site.first, "after")
+    assert take_turn(site.second, "after")[1] == 0
+
+
 @pytest.mark.parametrize("load_format", ["tensorizer", "ipc_cache", "dummy"])
 def test_weights_that_are_not_those_of_the_folder_must_be_named(load_format):
     options = {}

@@ -21,7 +21,7 @@ from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages, block_bytes
 from tensorkeel.engines.provenance import FIRST
-from tensorkeel.engines.vllm import embeddings, layout, metrics, resets
+from tensorkeel.engines.vllm import embeddings, layout, loras, metrics, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
@@ -240,6 +240,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         if not self._groups:
             return
         config, transfer = self._vllm_config, self._kv_transfer_config
+        if config.lora_config:
+            loras.install()
         rank = config.parallel_config.rank % config.parallel_config.world_size
         views = layout.page_views(self._kv_cache_config, kv_caches)
         processor = layout.processor(config)

@@ -29,6 +29,8 @@ class Find(NamedTuple):
     """Whether to answer only once the blocks are all here."""
     has_media: bool = False
     """Whether the prompt has a picture or a sound."""
+    lora: tuple[str, str] | None = None
+    """The name and the path of its adapter."""
 
 
 class Load(NamedTuple):

@@ -12,6 +12,7 @@ from itertools import count
 from typing import Any
 from weakref import WeakSet
 
+from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
 from tensorkeel.engines.vllm.rounds import Rounds
@@ -195,8 +196,7 @@ class Scheduler:
     def _may_share(self, request: Any) -> bool:
         if self._retired or request in self._spanning:
             return False
-        # Keys know an adapter by its name and path, and vLLM may read other files from there at any time.
-        return not (request.skip_reading_prefix_cache or request.lora_request)
+        return not request.skip_reading_prefix_cache
 
     def _may_save(self, stay: _Stay) -> bool:
         # A rank that can save would wait for one that cannot.
@@ -224,9 +224,10 @@ class Scheduler:
         # The last token is always computed, for its logits.
         usable = (request.num_tokens - 1) // self._block_tokens
         session, keys = request.session_id or None, list(request.block_hashes)
+        lora = request.lora_request and loras.name_of(request.lora_request)
         has_media = bool(request.mm_features)
         self._orders.finds.append(
-            Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media)
+            Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora)
         )
 
     def _end(self, request_id: str) -> None:

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import Pages
+from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.finder import Finder, Offer
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, Saved
@@ -35,6 +36,11 @@ class _Stay:
     fetched: Event = field(default_factory=Event)
     """From then on the context is free for saves."""
     is_shared: bool = True
+    lora: loras.Lora | None = None
+    key_prefix: bytes = b""
+
+    def keys(self, hashes: list[bytes]) -> list[bytes]:
+        return [self.key_prefix + it for it in hashes] if self.key_prefix else hashes
 
 
 class Worker:
@@ -76,6 +82,8 @@ class Worker:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
             stay = _Stay(self._finder, self._finder.context(find.session, self._writes))
+            # Nothing of an adapter may be saved before its digest is known.
+            stay.is_shared = not find.lora
             self._stays[find.ticket] = stay
             self._finders.submit(self._find, stay, find, stay.held).add_done_callback(_log_failure)
         for load in orders.loads:
@@ -90,16 +98,19 @@ class Worker:
         """Starts saves. The step's computation has been queued on the device."""
         for save in orders.saves:
             stay = self._stays[save.ticket]
+            # This step may have loaded the adapter again.
+            stay.is_shared &= not (stay.lora and stay.lora.is_mixed)
             # The node pairs the ranks' appends to a session in their order, whichever request they are for.
             session = stay.context.session if self._layer.has_other_ranks else None
             lane = self._lanes[hash(session or save.ticket) % _SAVE_LANES]
             if not (self._writes and stay.is_shared):
                 self._saved.put(Saved(save.number, confirmed=stay.is_shared))
                 continue
+            keyed = save._replace(keys=stay.keys(save.keys))
             # A request runs before its fetch is over if vLLM had those blocks itself.
             if not stay.fetched.is_set():
                 lane.submit(stay.fetched.wait)
-            lane.submit(self._save, stay.context, save, self._pages.mark()).add_done_callback(_log_failure)
+            lane.submit(self._save, stay.context, keyed, self._pages.mark()).add_done_callback(_log_failure)
         for ticket in orders.ended:
             self._stays.pop(ticket).ended.set()
 
@@ -135,7 +146,13 @@ class Worker:
         offer = None
         try:
             # vLLM reads the processor's files again for a request that has options of its own.
-            stay.is_shared = not find.has_media or self._has_same_processor()
+            is_shared = not find.has_media or self._has_same_processor()
+            if find.lora:
+                lora = loras.loaded.get(find.lora)
+                stay.lora, stay.key_prefix = lora, (lora and lora.key_prefix()) or b""
+                is_shared &= bool(stay.key_prefix)
+                find = find._replace(keys=stay.keys(find.keys))
+            stay.is_shared = is_shared
             for offer in stay.finder.find(stay.context, find, prefix, stay.ended) if stay.is_shared else ():
                 answer(offer)
         finally:
