@@ -1,5 +1,6 @@
 """Tensor parallelism: the ranks share one record, in which each has its part of every block."""
 
+import pytest
 import torch
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
@@ -8,43 +9,17 @@ from support import altered, cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
 
 
-def test_two_ranks_hand_a_conversation_to_two_others():
+@pytest.fixture(scope="module")
+def site():
+    """A client, two engines with two ranks, and one with one."""
     with cluster_of(3) as cluster:
         client = cluster.connect(2)
         client.publish("tiny", "1", TINY)
-        flags = ["--tensor-parallel-size", 2, "--load-format", "tensorkeel", *connector()]
-        engines = [Vllm(checkout(client, "tiny", "1"), cluster.socket(host), flags) for host in (0, 1)]
-        with running(*engines) as (first, second):
-            tokens = prompt("parallel")
-            cold = first.generate(tokens, "chat")
-            first.forget()
-            assert cold.cached_tokens == 0
-            assert first.namespaces == second.namespaces
-            (cache,) = map(client.cache, first.namespaces)
-
-            def turn():
-                answer = second.generate(tokens, "chat")
-                second.forget()
-                return answer.tokens, answer.cached_tokens
-
-            assert turn() == (cold.tokens, 640)
-
-            cache.open("chat").truncate(5)
-            assert turn() == (cold.tokens, 160)
-            assert turn() == (cold.tokens, 640)
-
-            # The control: the last rank's blocks are really used.
-            session = cache.open("chat")
-            kept, last = (
-                client.cache(cache.namespace, rank=rank, ranks=2, any_ranks=True).read("chat")
-                for rank in range(2)
-            )
-            keys, parts = altered(last)
-            blocks = [bytes(block.data) + bytes(part) for block, part in zip(kept, parts, strict=True)]
-            session.append(keys, blocks, at=0, truncate=True)
-            wrong, cached = turn()
-            assert cached == 640
-            assert wrong != cold.tokens
+        flags = ["--load-format", "tensorkeel", *connector(), "--tensor-parallel-size"]
+        model = checkout(client, "tiny", "1")
+        engines = [Vllm(model, cluster.socket(host), [*flags, ranks]) for host, ranks in enumerate([2, 2, 1])]
+        with running(*engines):
+            yield client, *engines
 
             client.publish("tiny", "2", TINY_RETRAINED)
             for engine in engines:
@@ -54,33 +29,61 @@ def test_two_ranks_hand_a_conversation_to_two_others():
             assert (retrained.cached_tokens, turn()) == (0, (retrained.tokens, 640))
 
 
-def test_two_ranks_and_one_share_a_cache_both_ways():
-    with cluster_of(2) as cluster:
-        engines = [
-            Vllm(TINY, cluster.socket(host), ["--tensor-parallel-size", 1 + host, *connector()])
-            for host in (0, 1)
-        ]
-        with running(*engines) as (one, two):
-            assert one.namespaces == two.namespaces
-            cache = cluster.connect(0).cache(*one.namespaces)
+def test_two_ranks_hand_a_conversation_to_two_others(site):
+    client, first, second, _ = site
+    tokens = prompt("parallel")
+    cold = first.generate(tokens, "chat")
+    first.forget()
+    assert cold.cached_tokens == 0
+    assert first.namespaces == second.namespaces
+    (cache,) = map(client.cache, first.namespaces)
 
-            def take_turn(engine, tokens):
-                answer = engine.generate(tokens, "chat")
-                engine.forget()
-                return answer.tokens, answer.cached_tokens
+    def turn():
+        answer = second.generate(tokens, "chat")
+        second.forget()
+        return answer.tokens, answer.cached_tokens
 
-            def numbers():
-                return torch.cat([torch.from_dlpack(it) for it in cache.read("chat")]).view(torch.float32)
+    assert turn() == (cold.tokens, 640)
 
-            for writer, reader in (one, two), (two, one):
-                tokens = prompt(f"from {engines.index(writer)}")
-                (cold, _), own = take_turn(reader, tokens), numbers()
-                cache.drop()
+    cache.open("chat").truncate(5)
+    assert turn() == (cold.tokens, 160)
+    assert turn() == (cold.tokens, 640)
 
-                assert take_turn(writer, tokens) == (cold, 0)
-                # The ranks sum in another order, so the last bits differ.
-                torch.testing.assert_close(numbers(), own, atol=1e-3, rtol=0)
-                assert take_turn(reader, tokens) == (cold, 640)
+    # The control: the last rank's blocks are really used.
+    session = cache.open("chat")
+    kept, last = (
+        client.cache(cache.namespace, rank=rank, ranks=2, any_ranks=True).read("chat") for rank in range(2)
+    )
+    keys, parts = altered(last)
+    blocks = [bytes(block.data) + bytes(part) for block, part in zip(kept, parts, strict=True)]
+    session.append(keys, blocks, at=0, truncate=True)
+    wrong, cached = turn()
+    assert cached == 640
+    assert wrong != cold.tokens
+
+
+def test_two_ranks_and_one_share_a_cache_both_ways(site):
+    client, two, _, one = site
+    assert one.namespaces == two.namespaces
+    cache = client.cache(*one.namespaces)
+
+    def take_turn(engine, tokens):
+        answer = engine.generate(tokens, "both ways")
+        engine.forget()
+        return answer.tokens, answer.cached_tokens
+
+    def numbers():
+        return torch.cat([torch.from_dlpack(it) for it in cache.read("both ways")]).view(torch.float32)
+
+    for writer, reader in (one, two), (two, one):
+        tokens = prompt(f"from {writer is one}")
+        (cold, _), own = take_turn(reader, tokens), numbers()
+        cache.drop()
+
+        assert take_turn(writer, tokens) == (cold, 0)
+        # The ranks sum in another order, so the last bits differ.
+        torch.testing.assert_close(numbers(), own, atol=1e-3, rtol=0)
+        assert take_turn(reader, tokens) == (cold, 640)
 
 
 def test_ranks_save_again_after_one_has_waited_for_the_other_in_vain():
