@@ -12,9 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::context::Context;
 use crate::order::{Lane, Loan, Loans};
-use crate::ranks::Session;
 use crate::record::{Timing, add};
-use crate::router::Seat;
 use crate::stage::Stage;
 use crate::trace::{Host, Place, SessionIndex, Turn};
 use crate::visits::Visits;
@@ -34,8 +32,6 @@ struct Conversation {
     index: SessionIndex,
     context: Context,
     visits: Visits,
-    /// The handle that the engine on the session's last host still has.
-    handle: Option<(Seat, Session)>,
     /// The host to which the session was last sent.
     host: Host,
     /// A write from this position on may have landed, or may yet.
@@ -176,7 +172,6 @@ impl Conversation {
             index,
             context: Context::default(),
             visits: Visits::default(),
-            handle: None,
             host: spare_host(stage, index),
             doubtful_from: None,
             longest: 0,

@@ -149,7 +149,6 @@ impl Taking<'_> {
         }
         let mut retries = self.stage.retries(self.deadline);
         while let Err(error) = self.attempt().await {
-            self.session.handle = None;
             self.settle();
             if self.goes_on_without(&error) {
                 // The session could not even be opened, so the engine computes all of it.
@@ -213,10 +212,8 @@ impl Taking<'_> {
     }
 
     async fn serve(&mut self, seat: Seat, redirected: bool) -> Result<()> {
-        let turn = match self.session.handle.take() {
-            Some((held_at, handle)) if held_at == seat => handle.turn(),
-            _ => Box::pin(self.open(seat, redirected)).await?,
-        };
+        // As the adapters do, it keeps no handle from one turn to the next.
+        let turn = Box::pin(self.open(seat, redirected)).await?;
         self.watch.lap(|phases| &mut phases.open_ms);
 
         let found = self.resolve(seat, &turn).await?;
@@ -226,7 +223,6 @@ impl Taking<'_> {
         self.watch.lap(|phases| &mut phases.append_ms);
 
         self.session.visits.record(seat, found, &self.session.context, &self.stage.engines[seat.host].shared);
-        self.session.handle = turn.session().map(|handle| (seat, handle));
         Ok(())
     }
 
