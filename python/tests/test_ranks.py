@@ -118,7 +118,7 @@ def test_workers_share_with_those_on_their_host_as_far_as_a_block_goes() -> None
 
 
 def test_ranks_that_failed_at_different_times_resume_together(monkeypatch: pytest.MonkeyPatch) -> None:
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    clock: SimpleNamespace = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr("tensorkeel.engines.ranks.time", clock)
     pauses = [SharedPause(timeout=5), SharedPause(timeout=5)]
     for pause, start in zip(pauses, [101, 108], strict=True):
