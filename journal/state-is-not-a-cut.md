@@ -61,9 +61,19 @@ SGLang has no sessions, so its states are puts. One of over 64 MiB was never sto
 
 ## After drive groups
 
-Drive groups [broke milestones](bug-milestone-in-another-group.md), and `hybrid` with them.
+Drive groups [broke milestones](bug-milestone-in-another-group.md), and `hybrid` with them. These are single runs of seed 943, with `--shrink 8` and cut after 35 s, on a debugging build and a busy machine.
+
+| | `workday` | `hybrid`, before the fix (two runs) | after it |
+|---|---|---|---|
+| `tail_ms` | 414 | 1,554 and 5,352 | 373 |
+| median, ms | 6.4 | 8.2 and 19.5 | 4.9 |
+| missed blocks | 0 | 4,291 and 42,873 | 0 |
+| GB written to disk | 1.80 | 1.85 and 1.90 | 1.84 |
+
+Two more seeds ran after the fix, while the machine's load average was near 500. Both traces then had tails of 3 to 13 s and missed blocks, `hybrid` more of them. So the fix has yet to be timed on a quiet machine.
 
 ## Left
 
+Hybrids with speculative decoding are still refused. A trial with n-gram speculation on the CPU gave no result in four minutes, so nothing shows that they would be right.
 The replayer charges a missed state its whole context, and does not step back, so milestones only cost it writes.
 A turn's first blocks replace the old state. If it is aborted before its new one is saved, the next turn goes back to a milestone.

@@ -21,13 +21,6 @@ def site():
         with running(*engines):
             yield client, *engines
 
-            client.publish("tiny", "2", TINY_RETRAINED)
-            for engine in engines:
-                engine.switch_to(checkout(client, "tiny", "2"))
-            retrained = first.generate(tokens, "chat")
-            first.forget()
-            assert (retrained.cached_tokens, turn()) == (0, (retrained.tokens, 640))
-
 
 def test_two_ranks_hand_a_conversation_to_two_others(site):
     client, first, second, _ = site
@@ -84,6 +77,25 @@ def test_two_ranks_and_one_share_a_cache_both_ways(site):
         # The ranks sum in another order, so the last bits differ.
         torch.testing.assert_close(numbers(), own, atol=1e-3, rtol=0)
         assert take_turn(reader, tokens) == (cold, 640)
+
+
+def test_all_share_again_once_they_have_switched_to_other_weights(site):
+    """It changes the engines, so it is the last that uses them."""
+    (client, first, *others), tokens = site, prompt("parallel")
+    client.publish("tiny", "2", TINY_RETRAINED)
+    first.generate(tokens, "chat")
+    first.forget()
+    for engine in first, *others:
+        engine.switch_to(checkout(client, "tiny", "2"))
+
+    retrained = first.generate(tokens, "chat")
+    first.forget()
+
+    assert retrained.cached_tokens == 0
+    for engine in others:
+        answer = engine.generate(tokens, "chat")
+        engine.forget()
+        assert (answer.tokens, answer.cached_tokens) == (retrained.tokens, 640)
 
 
 def test_ranks_save_again_after_one_has_waited_for_the_other_in_vain():
