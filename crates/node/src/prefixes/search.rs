@@ -293,6 +293,11 @@ impl Search<'_> {
                     began = Instant::now();
                     continue;
                 };
+                // A turn refuses a view with unconfirmed blocks, and would lose the recovered ones with them.
+                if is_stale && self.is_recovered && !self.is_stale {
+                    self.is_shed = true;
+                    return;
+                }
                 if is_stale {
                     self.is_stale = true;
                     self.feed.into_iter().for_each(Feed::mark_stale);

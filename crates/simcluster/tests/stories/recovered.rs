@@ -293,3 +293,27 @@ fn a_turn_finds_its_recovered_list_and_what_it_has_put_during_the_outage() {
         Ok(())
     });
 }
+
+#[test]
+fn an_unconfirmed_put_does_not_cost_a_turn_the_recovered_blocks_before_it() {
+    story(async || {
+        let scene = Scene::start(Shape::in_memory(5)).await?;
+        let (Scene { sim, others, .. }, [name]) = (&scene, scene.names());
+        let (cache, next) =
+            (sim.cache(others[0]), crate::attachments::number_owned_by(sim, others[1]).await?);
+        cache.open(&name).await?.append(blocks(1000..1100)).await?;
+        cache.put_for(cache.namespace().0.as_str(), &name, blocks(next..next + 1)).await?;
+        sim.client(0).switch_policy("shards", false).await?;
+        sim.rest(1).await;
+        scene.lose().await?;
+        sim.etcd().pause();
+        sim.isolate(others[1]);
+
+        let prompt = [keys(&(1000..1100)), vec![key(next)]].concat();
+        let turn = cache.turn(&name).await?;
+
+        assert_eq!(checked(&turn.resolve(&prompt[..]).await?, 1000), (100, true));
+        assert!(!turn.fell_back());
+        Ok(())
+    });
+}
