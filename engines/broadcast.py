@@ -5,6 +5,7 @@ Only the publish also saves the weights on two disks, and verifies them on each 
 """
 
 import argparse
+import os
 import statistics
 import tempfile
 import time
@@ -23,6 +24,7 @@ TENSOR_BYTES, CHANGED, TIMEOUT_S = 4 << 20, 0.02, 300
 def run(rank: int, sockets: Sequence[Path], count: int, rounds: int, meeting: str) -> None:
     """Rank 0 is the trainer."""
     torch.set_num_threads(1)
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     dist.init_process_group("gloo", init_method=meeting, rank=rank, world_size=len(sockets))
     client, seconds = tk.connect(sockets[rank]), defaultdict(list)
     flat = torch.zeros(count, TENSOR_BYTES // 2, dtype=torch.bfloat16)

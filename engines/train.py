@@ -1,6 +1,7 @@
 """Two trainers publish each step of a model, while two vLLM engines serve it and share their caches."""
 
 import argparse
+import os
 import random
 import tempfile
 from collections.abc import Iterator, Sequence
@@ -24,6 +25,7 @@ TEXTS = ["The keel keeps a ship upright.", "A tensor is an array of numbers."]
 def train(rank: int, sockets: Sequence[Path], folder: Path, steps: int, rate: float, meeting: str) -> None:
     """One of the trainers. Each has the whole model, and publishes its share of the tensors."""
     torch.set_num_threads(1)
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     dist.init_process_group("gloo", init_method=meeting, rank=rank, world_size=WRITERS)
     client, model = tk.connect(sockets[rank]), AutoModelForCausalLM.from_pretrained(folder)
     served, trained = model.dtype, torch.nn.parallel.DistributedDataParallel(model.float())
