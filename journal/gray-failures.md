@@ -36,6 +36,9 @@ Lifting now takes 48 rounds, with at most four late.
 `stories/gray.rs`. After the mark, the healthy hosts' longest turn must be within three times the calm one, for lost large packets, a link with 30 ms of delay and a starved host.
 Nobody may be marked when all five hosts are starved, or when one path is slow. The simulator has no link that is slow in bytes for one host.
 
+On real processes with packets over 1,400 bytes dropped, none of 4,266 turns failed from the tenth second on, and the host owned no shard. That is one run.
+Two runs of `losses` marked nobody. The link at 10 Mbit/s has not been measured again.
+
 ## What is left
 
 - A turn that needs blocks which only the degraded host has waits for them, so the p99 under a slow link is bounded only where there is a standby or a drive.

@@ -37,6 +37,34 @@ Only the chosen design was built.
 - **The drives erased every recovered session in three seconds.** A mark's key is a hash of the record's name, and must begin with its slot. The reserved name had another hash.
   A recovered list now has its session's key, so holders see no change at all.
 - **The home dropped its bytes before it could pass them on.** Its question from during the outage was the first that the new generation answered, with "missing". A reply from a later generation now starts the check again.
+- **One unconfirmed put cost a turn its whole list.** The search went on from 4,882 recovered blocks into those that the turn had put during the outage. A turn refuses a view with any unconfirmed block.
+  The search now ends before such a block. Why those puts were unconfirmed, 0.8 s after the shard's return, was not traced.
+
+## Measured
+
+`losses`, seed 7304, on a machine of 32 cores: **one run of each**. The second and the third wipe each lose four shards. The runs waited 63 to 138 s for their processors, and other changes lie between the two commits.
+
+| code | `tail_ms` | `miss_ratio` | failed turns | blocks missed after the first, second and third wipe |
+|---|---|---|---|---|
+| c8293554, before | 6,207 | 0.0126 | 0 | 53; 138,189; 107,429 |
+| with recovery | 6,335 | 0.0094 | 0 | 29; 97,780; 86,058 |
+| the same, by keys | 10,846 | 0.0365 | 0 | 872; 262,713; 439,364 |
+
+These were before the last of the fixes above. **The goal of 0.0002 and 700 ms is missed by far, and lost lists were the smaller cause.**
+
+A script then played the same trace in the simulator, at a quarter of the sizes and rates. Computing takes no time there, and its tail leaves out recomputation.
+
+| wipes | played | missed | tail |
+|---|---|---|---|
+| all three | 120 s | 81,987 of 19.6 million, 0.42% | 1,513 ms |
+| only the pair of the second, at 20 s | 55 s | 5,855 of 8.5 million, of which 5,050 in that one turn | 423 ms |
+| the same, with the last fix | 33 s | 831 of 4.9 million, 0.017% | 495 ms |
+
+The last run ends a second after the shards' return, so it has few adoptions. In the run before it, the next 22 s missed 145 blocks.
+
+So a wipe that loses shards now costs little if the drives were whole before it. With three, most misses are in the middle of sessions whose turns never fell back.
+The hosts that had returned had only 65 to 92% of their peers' fragments at the next wipe. So the likely cause is that repair takes longer than the 30 s between wipes. No single chunk was traced.
+By keys, over half of the misses are marked as shed. A chain whose shard is down is found only by a host that has a copy.
 
 ## Tests
 
@@ -46,5 +74,6 @@ The judge of `check` allows a stale answer by keys after a loss, if the block ha
 ## What is left
 
 - A shard that loses all three members recovers nothing, although homes still have their lists.
+- A turn whose put begins in the shard that is down stays unsaved, and so do its next turns, until that shard is back.
 - The appends that the backup lacked are missed. The home has them.
 - A put adopts a whole chain. If the backup had missed that chain's drop, its other branches are confirmed again too.
