@@ -24,3 +24,16 @@ The guess about descriptions was half right. They were a fifth of a copy on the 
 Its price is a round trip when a forwarder fails. Transfers of one chunk showed no gain of their own.
 
 A chain now holds every member's link for a copy's time. So a session that changes host meanwhile waits that long, and such turns are about a twentieth of the tail.
+
+Counting every forwarder's fetch as a second old, so that a chain passes older fetches too, gained nothing: 489 ms against 485 on another seed. It was not kept.
+
+## On real processes
+
+The first 33 s at the trace's own size, seeds 4101 to 4103, on a quiet machine of 32 cores with `workday` running beside it. Old and new took turns. The floor is 461 ms.
+
+| | `tail_ms` | `p99_ms` |
+|---|---|---|
+| before | 761, 689, 724 | 555, 570, 584 |
+| after | 733, 617, 590 | 494, 425, 400 |
+
+**That is 1.28 to 1.59 times the floor, and the aim was 1.25.** The simulator gives 485 ms for the first of these seeds.

@@ -34,3 +34,18 @@ and the source cuts the chunk from its memory and sends the others. That costs 7
 
 Two of a fetch's four lanes may be at the drives, and a lane that finds both places taken goes without. So slow or hung drives need no judging. If the fragments do not fit together, the transfer counts as broken and the chunk comes whole.
 A chunk that comes from a forwarder is not cut, since that would need all of it first.
+
+## In overload
+
+At `--load 1.5 --shrink 8`, simulated for 25 s, the order alone takes the tail from 3,768 ms to 2,291. 197 turns missed blocks or failed, against 165 without it. Why was not found.
+
+## On real processes
+
+The first 33 s of `workday`, seeds 4101 to 4103, on a quiet machine of 32 cores with `forks` running beside it. Old and new took turns, and the new has all changes to the data path.
+
+| | `tail_ms` | `p99_ms` | a host's cores for payloads, at full size |
+|---|---|---|---|
+| before | 324, 555, 416 | 258, 381, 299 | 18, 32, 27 |
+| after | 309, 570, 387 | 243, 378, 278 | 19, 31, 28 |
+
+That is far less than the simulator gains, and nothing on one seed.
