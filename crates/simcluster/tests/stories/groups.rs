@@ -310,3 +310,26 @@ fn one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_
         Ok(())
     });
 }
+
+#[test]
+fn a_host_that_returns_empty_takes_the_repairs_of_all_others_at_once() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(12).arg("--lease=2s").arg("--cache-disk-rate=2MB")).await;
+        sim.rest(3).await;
+        for number in 0..1500 {
+            let session = sim.cache(number as usize % 12).open(&format!("agent-{}", number % 36)).await?;
+            session.append(vec![block(number, 32 << 10)]).await?;
+        }
+        sim.rest(20).await;
+        let before = holders(&sim).await?;
+
+        sim.kill(0);
+        sim.wipe_drives(0)?;
+        sim.restart(0);
+        sim.host_ready(0).await?;
+
+        // Its drives need about 7 s of virtual time. Each refusal would add 10 s.
+        let is_whole = async || (holders(&sim).await? == before).then_some(()).context("some are missing");
+        sim.within(Duration::from_secs(14), is_whole).await
+    });
+}

@@ -41,6 +41,7 @@ pub(super) struct Holder {
     drives: OnceLock<Option<Drives>>,
     state: Mutex<State>,
     writes: AtomicUsize,
+    repairs: AtomicUsize,
     /// How often a write has evicted. It changes under the lock.
     evictions: AtomicU32,
     /// The size of the writes under way that evict nothing.
@@ -82,6 +83,7 @@ impl Holder {
             drives,
             state,
             writes,
+            repairs: AtomicUsize::new(0),
             evictions,
             arriving_bytes,
             given_up,

@@ -13,6 +13,8 @@ use crate::store::disk::wire::{Put, Reason, Receipt, Refusal};
 
 /// With more writes than this waiting for the drives, further ones are refused.
 const MAX_WRITES: usize = 64;
+/// Repairs and moves count apart. All hosts of its groups send them to a new holder at once, and shun it if it refuses one.
+const MAX_REPAIRS: usize = 2 * MAX_WRITES;
 
 impl Holder {
     /// Keeps fragments, each given in parts. It blocks.
@@ -123,13 +125,15 @@ impl Holder {
     }
 
     pub(super) fn write_records(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
-        let is_behind = self.writes.fetch_add(1, Ordering::Relaxed) >= MAX_WRITES;
+        let (count, most) =
+            if reason == Reason::New { (&self.writes, MAX_WRITES) } else { (&self.repairs, MAX_REPAIRS) };
+        let is_behind = count.fetch_add(1, Ordering::Relaxed) >= most;
         let written = match reason {
             _ if is_behind => Err(Refusal::Unable),
             Reason::New | Reason::Repair => self.evict_and_write(drives, records),
             Reason::Move => self.write_if_room(drives, records),
         };
-        self.writes.fetch_sub(1, Ordering::Relaxed);
+        count.fetch_sub(1, Ordering::Relaxed);
         let usage = drives.usage();
         if RoundPace::is_nearly_full(usage.used_bytes, usage.capacity_bytes) {
             self.wants_marks.notify_one();

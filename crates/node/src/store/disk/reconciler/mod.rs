@@ -22,7 +22,7 @@ use tensorkeel_protocol::disk::{
     Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
     Standing, Step, Stored, Target, Unsettled, Witness, is_leaving, layout_of,
 };
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use tracing::info;
@@ -83,6 +83,7 @@ struct Pass {
     written: Cell<u64>,
     /// How many chunks it settles at once.
     window: Cell<usize>,
+    writes: RefCell<BTreeMap<NodeId, Rc<Semaphore>>>,
 }
 
 /// A chunk of one stripe, with one of its fragments here for an example.
@@ -113,10 +114,18 @@ impl Reconciler {
             let (began, outlines) = (self.groups.clock.now(), self.outlines());
             let demanded = self.progress.demanded.borrow().clone();
             self.holder.change(Inventory::take_revived).union(&demanded).for_each(|it| passes.forget(*it));
-            let (fresh_marks, left, refusals, written) = Default::default();
+            let (fresh_marks, left, refusals, written, writes) = Default::default();
             let next_look = Cell::new(Some(Instant::now() + uninterrupted));
-            let pass =
-                Pass { outlines, next_look, fresh_marks, left, refusals, written, window: MIN_WINDOW.into() };
+            let pass = Pass {
+                outlines,
+                next_look,
+                fresh_marks,
+                left,
+                refusals,
+                written,
+                writes,
+                window: MIN_WINDOW.into(),
+            };
             self.progress.accepts_evictions.update(|accepts| accepts && self.is_leaving());
             if self.is_leaving() && !pass.outlines.is_empty() {
                 pass.outlines.keys().for_each(|it| passes.forget(*it));

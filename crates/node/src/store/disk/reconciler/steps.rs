@@ -6,6 +6,7 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_protocol::disk::{Fragment, FragmentId, Layout, Locations, Place, Step, Stored};
 use tensorkeel_transport::Urgency;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::{Kept, Pass, READ_TIMEOUT, Reconciler, Survey};
@@ -16,6 +17,8 @@ use crate::store::disk::wire::{Put, Reason, Refusal};
 
 /// A chunk may take a copy, a rebuild and erasures, and some of those may fail.
 const MAX_STEPS: usize = 8;
+/// All hosts of its groups write to a new holder at once, and each write takes one of its threads.
+const WRITES_TO_A_HOLDER: usize = 4;
 
 struct OneFragment(Put, Vec<u8>, Reason);
 
@@ -107,6 +110,13 @@ impl Reconciler {
         reason: Reason,
         pass: &Pass,
     ) -> bool {
+        let writes = pass
+            .writes
+            .borrow_mut()
+            .entry(to)
+            .or_insert_with(|| Semaphore::new(WRITES_TO_A_HOLDER).into())
+            .clone();
+        let _permit = writes.acquire().await;
         let id = FragmentId { fragment, ..kept.stored.id };
         let stored = Stored { id, bytes: bytes.len() as u32, ..kept.stored.clone() };
         // Only now, since whatever time passes until it arrives makes it seem more recent.
