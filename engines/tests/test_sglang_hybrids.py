@@ -91,10 +91,10 @@ def test_a_state_that_exceeds_a_block_is_stored():
     )
     pool.set_from_flat_data_page = lambda start, page: loaded.update({start: page.clone()})
     transfers = [PoolTransfer(PoolName.MAMBA, host_indices=torch.tensor([0, 1]), keys=["one", "other"])]
-    with cluster_of(1) as cluster, patch.object(sglang, "_must_leave", return_value=False):
+    with cluster_of(1) as cluster, patch.object(sglang, "_shared_weights", return_value=sglang.FIRST):
         config = SimpleNamespace(tp_rank=0, extra_config={"socket": cluster.socket(0), "timeout": TIMEOUT_S})
         with closing(sglang.TensorkeelStorage(config)) as storage:
-            storage._namespace = "model"
+            storage._namespace, storage._weights = "model", sglang.FIRST
             storage.register_mem_host_pool_v2(pool, PoolName.MAMBA)
 
             assert storage.batch_set_v2(transfers) == storage.batch_get_v2(transfers) == {"mamba": [True] * 2}
