@@ -81,7 +81,11 @@ async fn an_unconfirmed_append_is_repeated_exactly() {
     assert!(matches!(session.with_timeout(BRIEFLY).append(blocks(2, 10)).await, Err(Error::Unconfirmed(_))));
     let first = node.serve(Ok(session_of(7))).await;
 
-    let (versions, second) = join!(session.append(blocks(2, 10)), node.serve(Ok(session_of(7))));
+    let script = async {
+        node.serve(Ok(Response::Overlap(Default::default()))).await;
+        node.serve(Ok(session_of(7))).await
+    };
+    let (versions, second) = join!(session.append(blocks(2, 10)), script);
     assert_eq!((first, versions.unwrap().len(), session.len()), (second, 2, 7));
 }
 
