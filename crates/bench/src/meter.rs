@@ -259,7 +259,9 @@ fn time_in(stat: &str) -> Option<Duration> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
 
     use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -281,9 +283,12 @@ mod tests {
             file
         };
         // A process that does nothing, so that its other memory stays small.
-        let mut idle = std::process::Command::new("sleep");
+        let (mut idle, (mut ours, its)) = (std::process::Command::new("sh"), UnixStream::pair().unwrap());
+        idle.args(["-c", "echo >&0; read line"]).stdin(OwnedFd::from(its));
         let mut idle =
-            idle.arg("60").stdout(fill("tensorkeel-arena")).stderr(fill("tensorkeel-index")).spawn().unwrap();
+            idle.stdout(fill("tensorkeel-arena")).stderr(fill("tensorkeel-index")).spawn().unwrap();
+        // Until it runs, it may still have our descriptors, and so the index twice.
+        ours.read_exact(&mut [0]).unwrap();
         let memory = Memory::of(idle.id());
         idle.kill().and_then(|()| idle.wait()).unwrap();
 
