@@ -90,7 +90,8 @@ async fn free_all(stage: &Stage) -> Result<()> {
     let ends = stream::iter(0..stage.sessions.given()).map(async |number| {
         let caller = stage.on(number as usize % HOSTS);
         match caller.read(SessionNo(number)).await {
-            Err(Error::Miss(_)) => Ok(()),
+            // A lost shard keeps what it has recovered of a session until that is freed.
+            Err(Error::Miss(_)) if !has_lost_its_shard(stage, SessionNo(number)) => Ok(()),
             _ => caller.free(SessionNo(number)).await,
         }
     });
@@ -99,6 +100,12 @@ async fn free_all(stage: &Stage) -> Result<()> {
     outcomes.into_iter().collect::<Result<(), _>>()?;
     let unrecorded = stream::iter((0..HOSTS).map(Ballast::session).chain([engine::SESSION.into()]));
     Ok(unrecorded.then(async |name| stage.on(0).cache().free(&name).await).try_collect().await?)
+}
+
+fn has_lost_its_shard(stage: &Stage, session: SessionNo) -> bool {
+    let record = stage.record.lock();
+    let mut tokens = record.tokens.iter().filter(|issue| issue.slots.contains(&session.slot()));
+    tokens.next().is_some_and(|first| tokens.any(|issue| issue.generation > first.generation))
 }
 
 async fn delete_all(stage: &Stage) -> Result<()> {
