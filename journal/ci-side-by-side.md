@@ -41,3 +41,25 @@ Two more failures were seen under load:
 One green run was then taken for enough, and the next failed twice: on [a wrong assumption in a test of RDMA](bug-rollout-test-assumes-one-plan.md), and on `check`.
 Looping that check showed what one run had not. It failed 6 times of 44, also at a load of 18: three times on the lost hint, and three on [its judge](bug-resolve-is-shed-after-a-restart.md).
 With both mended, neither came back in 48 runs at a load of 80 to 140. Two of those failed on [a slow handover](bug-slow-handover-makes-turns-fall-back.md), so the engines, which make such a load, now run last.
+
+## A machine of half the speed
+
+The next run took 2,384 s on a machine where a quiet one takes 1,400, and failed twice more.
+
+**The guests' check** did not end in 300 s. It runs six nodes, three members of etcd and the checker in one guest, which had two emulated processors.
+
+| the guest's processors | on so many cores, shared with other work | the check |
+|---|---|---|
+| 2 | 32 | 112 s |
+| 2 | 1 | over 300 s, as on the slow machine |
+| 8 | 32 | 84 s |
+| 8 | 4 | 90 s |
+
+So a guest now gets a quarter of the cores, up to eight, and the builds end before it boots. The check's load and limits are as they were.
+The last of those runs showed another test that needed a fast processor: a chain of fetches lasts only as long as its bytes take on the wire, 0.44 s, and a slow guest joined too late. Its links are now slower.
+
+**A count of copies** in transformers seemed to be a matter of load too, but passed 40 times of 40 under load in one process. In eight new processes it failed five times.
+A copy is cut at each multiple of 256 MiB, where a registered part may end, and the arena is mapped 2 MiB below one of glibc's heaps, which are aligned to 64 MiB.
+So the chance was one in four for each process, where the size of the blocks had suggested one in a hundred. Repeat a flaky test in new processes.
+
+The three short checks are now a test program of their own, so that no other cluster runs beside them.
