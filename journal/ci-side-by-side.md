@@ -44,9 +44,9 @@ With both mended, neither came back in 48 runs at a load of 80 to 140. Two of th
 
 ## A machine of half the speed
 
-The next run took 2,384 s on a machine where a quiet one takes 1,400, and failed twice more.
+The next run took 2,384 s on another machine, where ours takes about 1,400, and failed twice more.
 
-**The guests' check** did not end in 300 s. It runs six nodes, three members of etcd and the checker in one guest, which had two emulated processors.
+**The guests' check** did not end in 300 s. It runs five nodes, three members of etcd and the checker in one guest, which had two emulated processors.
 
 | the guest's processors | on so many cores, shared with other work | the check |
 |---|---|---|
