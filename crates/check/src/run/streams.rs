@@ -94,17 +94,13 @@ impl Batches {
         for batch in &self.pinned {
             self.blocks.extend(contents::identify_aside(caller.cache().namespace(), batch).await?);
         }
-        let (given, missed, stale) = (self.blocks.len(), last.missed(), last.stale());
+        let (given, missed) = (self.blocks.len(), last.missed());
         let is_turn = matches!(op, Op::Context { .. });
         if earlier.iter().any(|batch| batch.arriving() == 0 || batch.is_empty() && !is_turn) {
             return Err("a batch that looked like the last was not".into());
         }
-        // A stream by keys is stale from its first block on that could not be confirmed.
-        let turns_stale =
-            matches!(op, Op::StreamKeys { .. }) && self.pinned.is_sorted_by_key(|it| it.stale());
-        if !turns_stale && earlier.iter().any(|batch| !batch.is_empty() && batch.stale() != stale) {
-            return Err("only some batches were marked stale".into());
-        }
+        let marks = Vec::from_iter(self.pinned.iter().map(|batch| (batch.len(), batch.stale())));
+        let stale = staleness(op, &marks).ok_or("only some batches were marked stale")?;
         if self.pinned.iter().any(|batch| batch.arriving() > 0 && batch.missed() > 0) {
             return Err("blocks were missed while others were arriving".into());
         }
@@ -132,5 +128,37 @@ impl Batches {
             stale,
             shed: self.pinned.iter().any(Blocks::shed),
         })
+    }
+}
+
+/// Whether an answer is stale, from the length and the mark of each batch. `None` if those contradict each other.
+fn staleness(op: &Op, marks: &[(u32, bool)]) -> Option<bool> {
+    let &(_, last) = marks.last()?;
+    let mut with_blocks = marks.iter().filter(|(len, _)| *len > 0).map(|&(_, stale)| stale);
+    match op {
+        // A stream by keys is stale from its first block on that could not be confirmed.
+        Op::StreamKeys { .. } if marks.is_sorted_by_key(|(_, stale)| stale) => Some(last),
+        // So is a turn from its first recovered block on. The judge demands a lost shard for that.
+        Op::Context { epoch: Some(_), .. } if with_blocks.clone().any(|stale| stale) => {
+            with_blocks.is_sorted().then_some(true)
+        }
+        _ => with_blocks.all(|stale| stale == last).then_some(last),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::SessionNo;
+
+    #[test]
+    fn a_turn_may_become_stale_and_stays_so_but_one_that_fell_back_is_stale_throughout() {
+        let turn = |epoch| Op::Context { session: SessionNo(0), epoch, keys: Vec::new(), diverged: false };
+        let (confirmed, fallen_back) = (turn(Some(Default::default())), turn(None));
+
+        assert_eq!(staleness(&confirmed, &[(2, false), (1, false)]), Some(false));
+        assert_eq!(staleness(&confirmed, &[(2, false), (1, true), (0, false)]), Some(true));
+        assert_eq!(staleness(&confirmed, &[(2, true), (1, false)]), None);
+        assert_eq!(staleness(&fallen_back, &[(2, false), (1, true)]), None);
     }
 }
