@@ -93,4 +93,4 @@ The whole of `losses`, seed 7304, at 380d758f: **one run of each**, in this orde
 So the added cost comes with the width: twice the nodes' time and 5.5 times the messages, for twice the fragments. Why it grows faster than the fragments is not known.
 6+2 still misses, although only two hosts are wiped at once. Whether the unsaved turns explain those misses was not traced.
 [`archive` has regressed](estuary-baseline.md#archive-again), and has not been run with 3+1.
-Most of these costs have since been [traced to the reconciler](reconciling-what-changed.md), and not to the width.
+Most of the messages have since been [traced to the reconciler](reconciling-what-changed.md), and not to the width.
