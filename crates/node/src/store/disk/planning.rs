@@ -75,8 +75,11 @@ impl Planning {
         let has_any = self.holder.look(|it| it.tallies().contains_key(&stripe));
         let mut next = DriveGroup::clone(&group);
         if is_new || first.is_none_or(|(node, _)| *node == me) {
-            next = groups.plan(stripe, &group);
-            next.previous.retain(|it| !(is_new && has_none(it)));
+            // Before the plan too, which takes a full node if the group names it.
+            let may_have_any = |node: &NodeKey| !(is_new && has_none(node));
+            next.previous.retain(may_have_any);
+            next = groups.plan(stripe, &next);
+            next.previous.retain(may_have_any);
             if !has_any && !groups.has_founder(stripe) && next.nodes().all(|it| has_none(&it)) {
                 next = DriveGroup { epoch: group.epoch, ..DriveGroup::default() };
             }
