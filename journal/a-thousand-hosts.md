@@ -37,6 +37,38 @@ Figures from a busy machine and a lightly optimised build, one run each. Counts 
 
 The probe was a collision of two constants. Small batches linger for a second, and a pooled stream that has been silent for a second is probed, with a poll every 250 µs. So nearly every write was.
 
+## The outcome
+
+One run each of 9f5658e0 on the quiet machine, by the method of the diagnosis. That commit has many other changes too, and its replayer opens each turn, which adds about three messages.
+
+| 24 s of `estuary` | tail, ms | median, ms | nodes' cores | messages a turn | etcd's requests |
+|---|---|---|---|---|---|
+| without drives | 21.9 | 2.7 | 13.5 | 13.6 | 0 |
+| on tmpfs | 2,850 | 159 | 25.7 | 23.0 | 0 |
+| on the one drive | 6,430 | 968 | 25.6 | 27.4 | 0 |
+
+None had a failed turn or a takeover. The last missed four blocks in 100 million, and the others none. The run on tmpfs waited 128 s for the physical host's cores, and the others about 20.
+
+**With drives the goal of 50 ms is missed, and the processors are the limit,** with or without the drive. The disk tier doubles the nodes' time, and the replayer needs the rest.
+Marks sent 470,000 to 640,000 messages, and fragments 1.0 to 1.4 million, for 168,000 turns. On tmpfs the p99 fell from 3 s to 0.12 s and then rose again, which suggests periodic work such as the rounds of marks. That is a guess.
+On the drive, 537 passes also moved or remade fragments although no host had failed.
+
+| 2,400 idle nodes | before | now | goal |
+|---|---|---|---|
+| ready after | 73.9 s | 14.7 s | 60 s |
+| idle, ms a second on a node | 1.32 | 0.76 | 0.5 |
+| a join, CPU-s | 7.2 | 0.82 | 2.6 |
+| a death without a seat | 8.2 | 0.66 | 4.7 |
+| an owner's death | 38 | 6.3 | 4.7 |
+
+A profiler ran during the idle figure, which is subtracted from the events'. So theirs may be somewhat too low.
+
+**Turnover collapses at this size.** The trace had 50 s without drives: four single hosts left, and then 144 at once. All 148 replacements joined, but there was no report 107 s after the turns began.
+The directory sent 29 million messages, and owners stated their hints again 2,815 times for 328 new tokens. The cause is not traced, and `estuary-turnover` itself has not been run.
+At 72 hosts with drives, on a busy machine, such a trace ran to its end with no failed turn, 0.026% missed and a tail of 3.0 s.
+
+`estuary` by keys and with four ranks has not been run.
+
 ## Not done, and wrong guesses
 
 - I suspected keepalives on a million sockets. Links have none.
