@@ -9,7 +9,7 @@ use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::holdings::{InUse, is_resident, resident};
+use super::holdings::{InUse, resident};
 use crate::store::{Cached, Purpose};
 
 /// A look at this node's copy of a session.
@@ -97,9 +97,9 @@ impl<'a> LocalCopy<'a> {
         chunks.map_while(move |held| Some((resident(held)?, std::mem::take(&mut skip)..held.chunk.blocks)))
     }
 
-    /// Whether any of its chunks is not here, and was meant for the drives.
+    /// Whether any of its chunks is absent or packed, and was meant for the drives. A search treats those alike.
     pub(crate) fn needs_drives(self) -> bool {
-        self.0.chunks().iter().any(|held| held.chunk.stripe.is_some() && !is_resident(held))
+        self.0.chunks().iter().any(|held| held.chunk.stripe.is_some() && resident(held).is_none())
     }
 
     /// Its chunks, each with its bytes if they are here.
@@ -107,11 +107,11 @@ impl<'a> LocalCopy<'a> {
         self.0.chunks().iter().map(|held| (held.chunk, resident(held)))
     }
 
-    /// The chunk with the block at `position` and the block's place in it, if that chunk is left to the drives.
+    /// The chunk with the block at `position` and the block's place in it, if that chunk is packed or left to the drives.
     pub(crate) fn on_disk_at(self, position: u32) -> Option<(ChunkRef, u32)> {
         let (index, block) = self.locate(position)?;
         let held = &self.0.chunks()[index];
-        (held.chunk.stripe.is_some() && !is_resident(held)).then_some((held.chunk, block))
+        (held.chunk.stripe.is_some() && resident(held).is_none()).then_some((held.chunk, block))
     }
 
     /// Which chunk has the block at `position`, and where in it.

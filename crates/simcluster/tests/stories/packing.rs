@@ -73,3 +73,21 @@ fn packed_sessions_count_for_their_namespace_until_they_are_freed() {
         Ok(())
     });
 }
+
+#[test]
+fn packed_sessions_are_found_by_their_keys_from_a_peer_and_at_home() {
+    story(async || {
+        let sim = packed().await?;
+        (0..4).for_each(|host| sim.set_all_drives(host, None));
+
+        for host in [1, 0] {
+            for session in 0..SESSIONS {
+                let (keys, written): (Vec<_>, Vec<_>) = numbers(session).into_iter().unzip();
+                let found = sim.cache(host).resolve(&keys).await?;
+                assert_eq!(found.len() as usize, keys.len(), "session {session} on host {host}");
+                assert!(found.iter().map(|it| it.data()).eq(written.iter().map(|it| &it[..])));
+            }
+        }
+        Ok(())
+    });
+}

@@ -263,7 +263,7 @@ impl Cached {
         self.memory.residency.borrow().table.get(self.entry).payload()?.chunk_bytes()
     }
 
-    /// Whether it is in memory, and not packed.
+    /// Whether it is in memory, packed or not. [`Self::get`] gives only a chunk that is not packed.
     pub fn is_resident(&self) -> bool {
         let residency = self.memory.residency.borrow();
         let content = residency.table.get(self.entry).payload();
