@@ -333,3 +333,38 @@ fn a_host_that_returns_empty_takes_the_repairs_of_all_others_at_once() {
         sim.within(Duration::from_secs(14), is_whole).await
     });
 }
+
+/// Checks of what has just been written meet the pass over the whole group, and the two choose different makers.
+#[test]
+fn chunks_that_are_checked_while_their_group_shrinks_get_their_parity_back() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+        // Hosts that start together check at the same moments.
+        for host in 1..4 {
+            sim.terminate(host).await?;
+            sim.restart(host);
+            sim.ready().await?;
+            sim.rest(1).await;
+        }
+        sim.rest(5).await;
+        let names = Vec::from_iter((0..10).map(|number| format!("agent-{number}")));
+        for (number, name) in (0..BLOCKS).zip(names.iter().cycle()) {
+            sim.cache(number as usize % 10 % 4).open(name).await?.append(blocks(number..number + 1)).await?;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(3000..3700))).await;
+
+        sim.lose_power(0);
+        sim.rest(3).await;
+        sim.forget(0).await?;
+        sim.rest(40).await;
+
+        sim.flush_memory().await?;
+        sim.kill(1);
+        sim.rest(3).await;
+        for name in &names {
+            assert_eq!(sim.cache(2).read(name).await?.len(), 10);
+        }
+        Ok(())
+    });
+}

@@ -208,7 +208,7 @@ impl Reconciler {
             let kept =
                 checks.iter().flat_map(|(chunk, record)| self.kept_for(&Witness::of(**chunk, **record)));
             let doubtful = self.check(kept.collect(), pass).await;
-            seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk)));
+            seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk, true)));
             self.visit(doubtful, pass).await;
         }
         let retries = due.retries.iter().map(|it| (Witness::of(it.chunk, it.record), Some(it)));
@@ -222,9 +222,8 @@ impl Reconciler {
             for kept in self.kept_for(&witness) {
                 let (stripe, is_from_check) = (kept.stored.stripe, retry.is_some_and(|it| it.is_from_check));
                 let is_due = retry.map_or(due.stripes.contains(&stripe), |it| it.stripe == stripe);
-                // Alone in a pass over the stripe, this node would wait for a maker that does not look.
-                let is_again = is_from_check && due.stripes.contains(&stripe);
-                if is_due && (seen.insert((stripe, kept.stored.id.chunk)) || is_again) {
+                // A check and a pass choose different makers. If either stood in for the other, all nodes might wait.
+                if is_due && seen.insert((stripe, kept.stored.id.chunk, is_from_check)) {
                     batch.push(Kept { is_from_check, ..kept });
                 }
             }
