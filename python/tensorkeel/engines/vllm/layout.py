@@ -162,7 +162,8 @@ def namespaces(
         "vllm",
         dtype=model.dtype,
         block_tokens=specs[0].block_size,
-        rank="any" if rank is None else f"{rank // replicas}of{parallel.world_size // replicas}",
+        # The picker looks for the namespaces of first ranks.
+        rank="0ofany" if rank is None else f"{rank // replicas}of{parallel.world_size // replicas}",
         layout=layout | variations.of(config, specs),
     )
 
