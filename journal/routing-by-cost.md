@@ -34,3 +34,20 @@ placing only those well is more even than the trace. What is left of the tail is
   It is no `open` either, since a wrong hint must fence nobody.
 - **A hint is a path, not a header.** With the picker dead, Envoy would pass a header on, and the engine would generate an answer.
 - **A conversation without a name** is known by the last prefix of its last prompt. Naming it for the engine would allow a fetch ahead, but two branches of one conversation would then fence each other.
+
+## On real nodes
+
+One run each of `workday`. All but the first had [packing and heads last](serving-more.md). Only the second had its machine of 32 cores to itself.
+The last four shared one drive with other clusters, and the last three a host that withheld 860 s of processor time. Running them side by side was a mistake.
+
+| `--router picker` | seed | size | `tail_ms` | in the resolve | in the append | `load_skew` | the trace's |
+|---|---|---|---|---|---|---|---|
+| a development build on a busy machine | 1 | a quarter | 256 | 224 | 20 | 1.34 | 1.51 |
+| **alone** | 1 | full | **188** | 150 | 33 | 1.39 | 1.51 |
+| `--hint-ms 200` | 1 | a quarter | 393 | 108 | 266 | 1.40 | 1.51 |
+| no hint | 3 | a quarter | 436 | 109 | 293 | 1.39 | 1.52 |
+| `--hint-ms 200` | 3 | a quarter | 379 | 25 | 281 | 1.35 | 1.52 |
+| `--hint-ms 200` | 2 | a quarter | 528 | 25 | 433 | 1.42 | 1.57 |
+
+The goal of 225 ms was met in the one clean run. That of 150 ms with hints is not shown. They take the resolve out of the tail, and appends then make it.
+The likely cause is drives that were behind, which was not traced. The last two runs missed 0.009% and 0.008% of their blocks, which was not traced either.

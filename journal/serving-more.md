@@ -23,7 +23,8 @@ on the first 70 s of seed 1 at a quarter of the size.
 | Unpack for a peer, and pack again for the link | Needless: they are kept in the stream's own form |
 | Pack chains and only copies too | A chain is found by its resident keys. An only copy that had rotted would be found out late |
 
-Most code treats a packed chunk as one that is only on the drives, which is always safe. Only what asks "is it in memory?" was told: admission, drains, and the freeing of idle records.
+The plan was that most code would treat a packed chunk as one that is only on the drives. But `Cached::is_resident` took it for resident while `get` gave nothing,
+and so [searches by keys missed packed sessions](bug-packed-session-missed-by-keys.md).
 
 **Two wrong guesses.** A story in which a host goes round 19 sessions with room for 16 gained nothing at all.
 
@@ -61,3 +62,22 @@ So the measured rate is gone, and only a link's cap sheds ahead of time. The pri
 
 Nothing had to change. A transfer reserves for its own chunks as it starts, a read from the drives once its fragments have come, and a turn that waits for its ticket pins nothing.
 What held memory for long was fetches that shared a link equally, and links now serve the oldest long fetch first.
+
+## On real nodes: the goal is missed
+
+The goal was 500 ms and under 0.1% missed, at load 1.5, and at load 2 with the picker and twice the drives. These are single runs of seed 1 on machines of 32 cores with one virtual drive.
+None is clean. *Shared* means that another cluster ran beside it, and *starved* that the machine's host withheld 1,400 to 1,900 s of processor time.
+
+| | size | conditions | `tail_ms` | `p50_ms` | missed | read, GiB | nodes' cores |
+|---|---|---|---|---|---|---|---|
+| load 1.5 | full | shared | 12,020 | 214 | 20% | 112 | 14.4 |
+| load 1.5 | a quarter | shared, starved | 14,450 | 828 | 17% | 20.6 | 6.5 |
+| the same without packing and heads last | a quarter | beside that one | 13,220 | 652 | 18% | 23.6 | 6.3 |
+| load 2, the picker | a half | shared | 10,930 | 253 | 18% | 98 | 16.1 |
+| load 2, the picker | a quarter | starved | 6,983 | 203 | 3.1% | 60 | 14.7 |
+
+So the simulator's gain has not been seen on real nodes. In the last run, 94% of the turns that missed did so within 0.9 s, which is before any limit had passed.
+Those blocks may never have been written, because the drives were behind, or the drives may have evicted them. That is the next thing to trace.
+
+**Packing has a price at load 1.** Side by side on seed 2, also starved, packing and heads last took the median from 3.1 to 6.3 ms and the nodes' cores from 2.2 to 2.6, and saved 8% of the reads.
+The tails were 1,835 ms without and 5,650 with, both far from the usual. Read-back fades over 20 s, and a shorter time would leave load 1 unpacked. That was not tried.
