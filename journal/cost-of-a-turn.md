@@ -145,6 +145,9 @@ The first 16 s of `harbor`, one run each on a quiet machine of 32 cores. Message
 | failed turns | 0 | 0 | 739 | 0 |
 | `tail_ms` | 4.3 | 316 | 35,084 | 17,350 |
 
+At 99fbece7 it kept up with its load: 17.1 messages, 1,665 µs and 26 cores, with a median of 162 ms, a tail of 2,689 and 15,805 missed blocks.
+The two runs with disks in the table were each their machine's first, and this one was not, which may flatter the gain.
+
 Most of the collapse was work that slowness itself caused.
 
 - A request that was unanswered for half a lease had both backups asked at every tick, and was sent again after two leases. Those times now follow how long answers take, as the lease does.

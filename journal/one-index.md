@@ -5,7 +5,7 @@
 
 The plan was one index, derived from committed records. Its publisher was to be built first, and given up if `harbor` lost more than a tenth.
 
-**Outcome.** The publisher serves chains. It mends the death and the sweep, and costs about 27 bytes a block. Its first build failed on the tail, and was mended.
+**Outcome.** The publisher serves chains. It mends the death and the sweep, and costs about 27 bytes a block. Its first build failed on the tail, and was changed.
 Named sessions keep their own index, and cold keys are not sparse: see the last section. So the module did not shrink.
 
 ## The design
@@ -78,6 +78,20 @@ The checks were first only spread over time. The simulator then showed what they
 |---|---|---|
 | A sum for each pair of shards | 1,500 B | 31,000 messages, 81 MB |
 | A total for each pair of owners | 112 B | 13,800 messages, 7 MB |
+
+## As it was merged
+
+`harbor --hosts 200 --by-keys` with disks, for 16 s, old and new in turn with seeds 50 to 52. The new build also has an hour of other changes, such as fewer pings, so its gains are not the publisher's alone.
+
+| | pushed hints (ae6fa075) | the publisher (99fbece7) |
+|---|---|---|
+| `tail_ms` | 3,663, 16, 16 | 16, 50, 18 |
+| µs of the nodes a turn | 2,859, 2,252, 2,249 | 1,985, 1,994, 2,010 |
+| messages a turn | 23.4, 20.6, 20.6 | 18.3, 18.6, 18.2 |
+| bytes a block | 480, 380, 378 | 409, 412, 409 |
+
+The 3,663 was the machine's first run, and may be owed to that. The 50 is unexplained, so the first build's fault may not be wholly gone. Which of the three changes helped was not measured.
+`bench/death.py` gave 3.2 s of processor time for one death among 50 hosts, and no read. At 16 hosts, most of such time was the reconciler's. `archive` was not measured with the publisher alone.
 
 ## Wrong turns
 

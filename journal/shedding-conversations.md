@@ -124,3 +124,5 @@ Runs by keys differ by a third for no visible reason, so the 1,619 is not believ
 **No constant comes near 90%.** With sessions the nodes serve 95% of the peak, but two fifths of that is late. A session's turns then come every 200 ms on average, and wait for each other.
 By keys they serve 57%. The rest of their time goes, by the earlier profile, to the local answers of those that are shed.
 The sweep went towards longer queues, and all of that was worse. A slow round trip from 20 ms is the next thing to measure on a quiet machine. On a busy one, runs of it told nothing.
+
+With the window of 12, at 99fbece7, one run each gave 1,482 good turns by keys and 6,163 with sessions. That is 43% and 72% of the 3,455 and 8,543 that the same build gave near capacity.
