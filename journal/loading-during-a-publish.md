@@ -19,6 +19,18 @@ Each group is a fan-out of its own. In the version's one fan-out, a replica whos
 
 Nothing here is trusted. The call ends with an ordinary open of the saved version, which finds shards by their hashes. The second holder gives an ordinary receipt, and fetches for itself if the load stalls for 2 s.
 
+## Beside a broadcast
+
+`engines/broadcast.py --replicas 4` moves 256 MiB of bf16 over the loopback, with no cap. This is a development build under a load average of 80, and five alternating rounds.
+
+| | median | range |
+|---|---|---|
+| `torch.distributed.broadcast`, by gloo | 0.91 s | 0.79 to 1.01 |
+| a whole version | 2.85 s | 2.16 to 3.24 |
+| a step of 2% | 1.40 s | 1.36 to 1.67 |
+
+Where the link is free, the broadcast wins, even against a delta. It saves nothing and hashes nothing, while a publish does both on two disks, and each replica hashes all that it rebuilds.
+
 **Left.** Where no replica wants a whole group, or racks rule those out, the trainer sends two copies. `rollout` and the engines' checkouts do not take a part by themselves.
 
 **Tests.** The stories in `upcoming`.
