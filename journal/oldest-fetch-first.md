@@ -49,3 +49,6 @@ The first 33 s of `workday`, seeds 4101 to 4103, on a quiet machine of 32 cores 
 | after | 309, 570, 387 | 243, 378, 278 | 19, 31, 28 |
 
 That is far less than the simulator gains, and nothing on one seed.
+
+**A spoilt measurement.** To save time, `workday` with sessions, by keys and with fp8 then ran all at once on that machine. Both builds missed up to 3 to 6% of their blocks, and had tails of 1 to 9 s,
+probably because 48 hosts shared one drive. Those runs say nothing of the aims. So the whole trace, the tail by keys and a cluster's saving with fp8 are still to be measured, each alone.
