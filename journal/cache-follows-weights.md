@@ -27,7 +27,7 @@ Knowing the weights is not enough. An engine that keeps pages of the old weights
 vLLM empties its cache *before* the update, and has no call that ends one. So every reset, resume and call to the workers only raises a doubt, which is settled before the next step.
 That also closes a hole of the earlier fix, where a change in place followed by a plain reset went unseen.
 
-SGLang's ranks are schedulers of their own. They compare their answers at the end of each update, where all are known to be in the same request. A flush is not such a place, so there a rank can only withdraw.
+SGLang's ranks are schedulers of their own. They compare their answers at the end of each update, where all are known to be in the same request. A flush is not such a place, so there a rank can only withdraw, and [take the others with it](bugs/sglang-ranks-share-after-anothers-change.md).
 Pipeline stages get the request at different times, and so never share again after an update.
 
 ## The old version's blocks
@@ -44,4 +44,4 @@ So a host judges only for itself, and the drives still go by age. The gain was n
 
 **Tests.** `test_vllm_training.py` runs the guide's example, and compares its tokens with a fresh engine's. It and `test_sglang_updates.py` then try a bypass, a part of a model, old pages, and a request across the switch.
 
-**Left.** Updates by NCCL and by IPC, and sleeping with real offloading, need a GPU and were not run. In SGLang, a bypass that changes only some ranks leaves the others sharing.
+**Left.** Updates by NCCL and by IPC, and sleeping with real offloading, need a GPU and were not run.

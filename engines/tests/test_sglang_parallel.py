@@ -7,13 +7,14 @@ from harness.process import running, until
 from harness.sglang_server import Sglang
 from recording import calls
 from support import altered, cluster_of, prompt
+from test_sglang_identity import ADMIN_KEY, send
+
+TWO_RANKS = ["--tp-size", 2, "--disable-custom-all-reduce"]
 
 
 def test_two_ranks_store_each_page_once_and_load_their_own_parts():
     with cluster_of(1) as cluster:
-        engine = Sglang(
-            TINY, cluster.socket(0), flags=["--tp-size", 2, "--disable-custom-all-reduce"], module="recording"
-        )
+        engine = Sglang(TINY, cluster.socket(0), flags=TWO_RANKS, module="recording")
         with running(engine):
             assert set(re.findall(r"in the namespace (\S+)", engine.log)) == {engine.namespace}
             client, tokens = cluster.connect(0), prompt("parallel")
@@ -41,3 +42,29 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
             wrong, cached = take_turn()
             assert cached == 640
             assert wrong != cold
+
+
+def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():
+    with cluster_of(1) as cluster:
+        flags = [*TWO_RANKS, "--admin-api-key", ADMIN_KEY]
+        engine = Sglang(TINY, cluster.socket(0), flags=flags, module="sglang_meddling")
+        with running(engine):
+            tokens, norm = prompt("meddled"), "model.layers.0.input_layernorm.weight"
+
+            def take_turn():
+                send(engine, "POST", "/flush_cache?timeout=60")
+                return engine.generate(tokens)
+
+            def negate():
+                send(engine, "POST", "/flush_cache?timeout=60")
+                send(engine, "POST", "/get_weights_by_name", {"name": norm})
+
+            negate()
+            wrong, _ = take_turn()
+            negate()
+            send(engine, "POST", "/update_weight_version", {"new_version": "as at first"})
+
+            right, cached = take_turn()
+            assert right != wrong
+            assert cached == 0
+            assert take_turn() == (right, 640)

@@ -2,16 +2,22 @@
 
 An update ends the sharing. It begins again once all ranks have named the same known weights, and SGLang's own
 cache has been flushed and not used since.
+
+Each rank's pages depend on the weights of the others. So one that withdraws counts that in the store of their
+process group before it computes again, and all look there before they load or save a page.
 """
 
 import logging
 from typing import Any
 
+import torch
 from sglang.srt.constants import GPU_MEMORY_TYPE_WEIGHTS
 from sglang.srt.distributed.communication_op import control_request_all_gather_object
 from sglang.srt.runtime_context import get_context, get_model, get_observability, get_parallel
 
 from tensorkeel.engines.provenance import FIRST, Provenance
+
+_WITHDRAWALS = "tensorkeel/withdrawals"
 
 logger = logging.getLogger("tensorkeel")
 
@@ -27,6 +33,9 @@ class Updates:
         self._flushed_at: int | None = None
         """The count of forward passes at the latest flush since the sharing ended."""
         self._overrides = overrides()
+        self._store = torch.distributed.group.WORLD.get_group_store()
+        self._withdrawals = 0
+        """How many there had been when the ranks last compared their weights."""
         self._gauge = None
         if get_observability().enable_metrics:
             # Only now, since it reads on its import where SGLang gathers the metrics of its processes.
@@ -39,11 +48,14 @@ class Updates:
     @property
     def shared(self) -> str | None:
         """`FIRST`, the identity of later weights, or `None` if nothing may be shared."""
-        return self._shared if overrides() == self._overrides else None
+        # In this order, since `end` ends the sharing before it accepts a count.
+        is_undisturbed = self._withdrawals == self._store.add(_WITHDRAWALS, 0)
+        return self._shared if is_undisturbed and overrides() == self._overrides else None
 
     def begin(self) -> None:
         """The weights are about to change."""
         self._leave()
+        self._withdraw()
         self._provenance.begin_update()
 
     def note_loaded(self, model: Any) -> None:
@@ -53,14 +65,18 @@ class Updates:
 
     def end(self) -> None:
         """Every rank calls this after a request that may have changed the weights, whatever became of it."""
-        answers = control_request_all_gather_object(self._current())
+        own = self._current(), self._store.add(_WITHDRAWALS, 0)
+        answers, counts = zip(*control_request_all_gather_object(own), strict=True)
         # Ranks that get the request apart, as a pipeline's stages do, cannot vouch for each other.
         are_all = len(answers) == get_parallel().tp_size * get_parallel().pp_size
         agreed = answers[0] if are_all and len(set(answers)) == 1 else None
         if self._shared not in (None, agreed):
             self._leave()
-        self._agreed, self._overrides = agreed, overrides()
+        if max(counts) != self._withdrawals:
+            self._share(None)
+        self._agreed, self._overrides, self._withdrawals = agreed, overrides(), max(counts)
         if not agreed:
+            self._withdraw()
             logger.warning(
                 "tensorkeel: the weights are unknown, so this engine does not use the shared cache"
             )
@@ -71,7 +87,7 @@ class Updates:
         """SGLang's own cache is empty. That is also all that is seen of an update that bypasses SGLang."""
         self._flushed_at = self._scheduler.forward_ct
         if self._agreed and self._current() != self._agreed:
-            self._agreed = None
+            self._withdraw()
         self._share(self._agreed)
 
     def _current(self) -> str | None:
@@ -82,6 +98,10 @@ class Updates:
     def _leave(self) -> None:
         self._share(None)
         self._agreed = self._flushed_at = None
+
+    def _withdraw(self) -> None:
+        self._agreed = None
+        self._store.add(_WITHDRAWALS, 1)
 
     def _share(self, weights: str | None) -> None:
         self._shared = weights
