@@ -21,7 +21,8 @@ HOSTS = 6
 
 def run_rank(orders: Connection, sockets: list[Path], rank: int, ranks: int, by_keys: bool) -> None:
     """For each host and length that it is sent, it takes a turn and answers with its processor time."""
-    caches = [tk.connect(it).cache("bench", rank=rank, ranks=ranks, any_ranks=True) for it in sockets]
+    clients = map(tk.connect, sockets)
+    caches = [it.cache("bench", rank=rank, ranks=ranks, engine="bench", any_ranks=True) for it in clients]
     keys: list[bytes] = []
     for host, length in iter(orders.recv, None):
         cache, before = caches[host], len(keys)

@@ -19,3 +19,19 @@ For that, two unnamed engines that have never been allowed to write would have t
 Refusing for ever those that were once in doubt would close that too, but the engine that remains after the other has gone could then never write.
 
 **Test.** The story `unnamed_engines_write_nothing_together_when_each_rank_comes_once`.
+
+## Ranks in several processes now need a name
+
+The assumption above is weaker than it looks: a rank that makes its cache at its first put has not enlisted before. Two processes, each with one rank and no name, stored a block together.
+No node can tell that from one engine, so the proof has to come from the caller.
+
+| option | why not |
+|---|---|
+| Require a name whenever there are ranks | It also refuses readers, and ranks that are threads, which mix nothing |
+| Put the process into the name | Ranks in several processes would supersede each other's opens and time out, with no word of the cause |
+| **Let unnamed calls meet, and refuse a write whose ranks are in different processes** | Chosen. All get a `ValueError` at once, which names the remedy |
+
+A process is known by its id under random keys, since containers repeat ids and a fork inherits the keys. The roster still separates unnamed engines within one process, as far as it can.
+Two engines that are *given* one name count as one, and so does one client for each rank in one process.
+
+**Test.** `test_ranks_in_separate_processes_write_together_only_under_a_name`.

@@ -29,8 +29,9 @@ class Client(ClientHandle):
         end, all of one length, and each ``rank`` gives and gets only its own. Every rank must make each
         open, turn, fork, append and put. The last two return once all have, or else raise `Unavailable`.
 
-        Engines that share a host and a namespace each need an ``engine`` name. Blocks of another number of
-        ranks are missed, unless both sides give ``any_ranks``, which is for blocks laid out by KV head.
+        To write, ranks in several processes must give one ``engine`` name, which no other engine on this host
+        has. So must engines that share a host and a namespace. Blocks of another number of ranks are missed,
+        unless both sides give ``any_ranks``, which is for blocks laid out by KV head.
         """
         return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks))
 

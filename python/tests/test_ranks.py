@@ -1,6 +1,8 @@
 """An engine's ranks share one record for each conversation."""
 
 import os
+import subprocess
+import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -15,6 +17,12 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 RANKS = 8
+PUT_OF_ONE_RANK = """
+import sys, tensorkeel as tk
+socket, namespace, rank, engine, size = sys.argv[1:]
+cache = tk.connect(socket).cache(namespace, rank=int(rank), ranks=2, engine=engine)
+cache.put([b"key"], [rank.encode() * int(size)], timeout=60)
+"""
 
 
 def engine(cluster: tk.LocalCluster, host: int, namespace: str, ranks: int = RANKS) -> list[tk.Cache]:
@@ -71,6 +79,27 @@ def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace:
     with pytest.raises((tk.Unavailable, tk.Unconfirmed)):
         first.put(*contents, timeout=0.2)
     assert len(first.resolve(contents.keys)) == len(second.resolve(contents.keys)) == 0
+
+
+@pytest.mark.parametrize("size", [1, MIB])
+def test_ranks_in_separate_processes_write_together_only_under_a_name(
+    shared_cluster: tk.LocalCluster, namespace: str, size: int
+) -> None:
+    def put(rank: int, name: str) -> str:
+        arguments = map(str, (shared_cluster.socket(0), namespace, rank, name, size))
+        command = [sys.executable, "-c", PUT_OF_ONE_RANK, *arguments]
+        return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+    def stored() -> list[bytes]:
+        caches = engine(shared_cluster, 1, namespace, 2)
+        return [block.data.tobytes() for cache in caches for block in cache.resolve([b"key"])]
+
+    for error in together(lambda rank: put(rank, ""), range(2)):
+        assert "ValueError: ranks 0 and 1 are in different processes" in error
+    assert stored() == []
+
+    assert together(lambda rank: put(rank, "one"), range(2)) == ["", ""]
+    assert stored() == [b"0" * size, b"1" * size]
 
 
 @pytest.mark.parametrize(("rank", "ranks"), [(1, 1), (8, 8), (0, 0), (-1, 2), (0, 65), (0, 1 << 40)])

@@ -1,12 +1,14 @@
 //! A namespace, and what can be done with its sessions by name.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use tensorkeel_core::engine::{
-    FetchLimit, Fork, JointRequest, MAX_CALL_BLOCKS, Opening, Part, Request, Response, SessionRequest,
-    TurnCosts,
+    EngineId, FetchLimit, Fork, JointRequest, MAX_CALL_BLOCKS, Opening, Part, Request, Response,
+    SessionRequest, TurnCosts,
 };
-use tensorkeel_core::{Error, Name, Namespace, Result, SessionId, Version};
+use tensorkeel_core::{Error, KeyHash, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
 use crate::{Blocks, Client, Session};
@@ -36,14 +38,19 @@ impl Cache {
     /// An append or a put returns only once all have made it, and is `Unavailable` if they have not by its timeout.
     /// Any one rank may read, free or move a session.
     ///
-    /// The client is that rank until it is dropped. Writes are `Unavailable` while the node cannot tell which clients
-    /// are of one engine, so engines that share a host and a namespace should use [`Self::for_rank_of`].
+    /// This is for ranks that only read, or that are all in this process: a write of ranks in several is `Invalid`.
+    /// Those, and engines that share a host and a namespace, use [`Self::for_rank_of`].
     pub fn for_rank(&self, rank: u32, ranks: u32) -> Result<Self> {
         self.for_rank_of("", rank, ranks)
     }
 
     /// As [`Self::for_rank`]. Its calls are joined only with those of ranks that name the same `engine`.
+    /// No other engine on this host may have that name.
     pub fn for_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
+        let engine = match engine {
+            "" => this_process(),
+            name => EngineId::Named(KeyHash::of(name.as_bytes()).to_bits()),
+        };
         let part = Part::new(rank, ranks)?.of_engine(engine);
         if part != Part::WHOLE && !part.is_named() {
             self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
@@ -190,4 +197,10 @@ impl Cache {
     pub(crate) fn session_id(&self, name: &str) -> Result<SessionId> {
         Ok(SessionId { name: Name::new(name)?, namespace: self.namespace.clone() })
     }
+}
+
+/// Processes in separate containers may have one id, and a fork inherits the random keys.
+fn this_process() -> EngineId {
+    static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    EngineId::Process(KEYS.hash_one(std::process::id()))
 }

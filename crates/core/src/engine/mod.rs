@@ -34,7 +34,9 @@ pub use models::ModelsRequest;
 pub use operator::{
     NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
 };
-pub use part::{Destination, JointRequest, JointWrite, MAX_RANKS, Opening, Part, RankGroup, Search};
+pub use part::{
+    Destination, EngineId, JointRequest, JointWrite, MAX_RANKS, Opening, Part, RankGroup, Search,
+};
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;
 pub use session::{Append, Certainty, Fork, Handle, Outline, Overlap, SessionRequest};

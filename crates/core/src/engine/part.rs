@@ -9,24 +9,32 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Query, Request, SessionRequest};
-use crate::{BlockInfo, Error, Key, KeyHash, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId};
+use crate::{BlockInfo, Error, Key, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId};
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
 
 /// One rank's share of every block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(u32, u32, u64, bool)")]
+#[serde(try_from = "(u32, u32, EngineId, bool)")]
 pub struct Part {
     rank: u32,
     ranks: u32,
-    /// The hash of its engine's name.
-    engine: u64,
+    engine: EngineId,
     /// Its keys are stored with the number of ranks, so that no reader cuts the blocks elsewhere than their writer has.
     tags_keys: bool,
 }
 
-/// The ranks whose calls may be joined: their number, and their engine.
+/// What all ranks of one engine have in common, and no others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EngineId {
+    /// The hash of the name that they have given.
+    Named(u64),
+    /// Without a name, nothing shows that ranks belong together but that they are in this one process.
+    Process(u64),
+}
+
+/// The ranks whose calls meet: their number, and the hash of their engine's name, or 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RankGroup(u32, u64);
 
@@ -87,7 +95,7 @@ pub enum Destination {
 
 impl Part {
     /// That of an engine with one rank.
-    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: 0, tags_keys: false };
+    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: EngineId::Process(0), tags_keys: false };
 
     /// Checks that there is such a rank.
     pub fn new(rank: u32, ranks: u32) -> Result<Self> {
@@ -97,22 +105,23 @@ impl Part {
         if rank >= ranks {
             return Err(Error::Invalid(format!("there is no rank {rank} among {ranks}: the first is 0")));
         }
-        Ok(Self { rank, ranks, engine: 0, tags_keys: ranks > 1 })
+        Ok(Self { rank, ranks, tags_keys: ranks > 1, ..Self::WHOLE })
     }
 
-    /// The same in the engine of this name. An only rank needs none.
+    /// The same in this `engine`. An only rank needs none.
     #[must_use]
-    pub fn of_engine(self, name: &str) -> Self {
-        if self == Self::WHOLE || name.is_empty() {
-            self
-        } else {
-            Self { engine: KeyHash::of(name.as_bytes()).to_bits(), ..self }
-        }
+    pub fn of_engine(self, engine: EngineId) -> Self {
+        if self == Self::WHOLE { self } else { Self { engine, ..self } }
+    }
+
+    /// Whose rank it is.
+    pub fn engine(self) -> EngineId {
+        self.engine
     }
 
     /// Whether it has the name of its engine.
     pub fn is_named(self) -> bool {
-        self.engine != 0
+        matches!(self.engine, EngineId::Named(_))
     }
 
     /// The same for blocks that any number of ranks may cut.
@@ -123,7 +132,7 @@ impl Part {
 
     /// The ranks that it is one of.
     pub fn group(self) -> RankGroup {
-        RankGroup(self.ranks, self.engine)
+        RankGroup(self.ranks, if let EngineId::Named(name) = self.engine { name } else { 0 })
     }
 
     /// What the node knows `key` as.
@@ -190,10 +199,10 @@ impl Part {
     }
 }
 
-impl TryFrom<(u32, u32, u64, bool)> for Part {
+impl TryFrom<(u32, u32, EngineId, bool)> for Part {
     type Error = Error;
 
-    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, u64, bool)) -> Result<Self> {
+    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, EngineId, bool)) -> Result<Self> {
         Ok(Self { engine, tags_keys, ..Self::new(rank, ranks)? })
     }
 }

@@ -10,10 +10,10 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use tensorkeel_core::engine::{
-    Append, Destination, JointWrite, NewBlocks, Part, Payload, Put, RankGroup, Request, Response,
+    Append, Destination, EngineId, JointWrite, NewBlocks, Part, Payload, Put, RankGroup, Request, Response,
 };
 use tensorkeel_core::{Error, Result, SessionId};
-use tensorkeel_protocol::ranks::{Barrier, check_agreement};
+use tensorkeel_protocol::ranks::{Barrier, check_agreement, check_engine};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -46,6 +46,7 @@ struct Call {
     report: Option<Rc<FateReport>>,
     deadline: Instant,
     connection: Presence,
+    engine: EngineId,
 }
 
 struct Waiting {
@@ -88,7 +89,8 @@ impl Writes {
             JointWrite::Append(append) => append.wants_report.then(|| engine.report_fate(append.call)),
             _ => None,
         };
-        let call = Call { write, share, report, deadline, connection: engine.presence() };
+        let call =
+            Call { write, share, report, deadline, connection: engine.presence(), engine: part.engine() };
         let outcome = match self.wait(part, call).await {
             Woken::With(outcome) => outcome,
             Woken::ToLead(calls, others, place) => {
@@ -193,7 +195,10 @@ impl Writes {
         let deadline = calls.iter().map(|call| call.deadline).min().expect("there is a rank");
         let (mut write, destination) = (calls[0].write.clone(), calls[0].write.destination());
         let mut others = calls.iter().enumerate().skip(1);
-        let mut agreement = others.try_for_each(|(rank, call)| check_agreement(&write, &call.write, rank));
+        let mut agreement = others.try_for_each(|(rank, call)| {
+            check_engine(calls[0].engine, call.engine, rank)?;
+            check_agreement(&write, &call.write, rank)
+        });
         if agreement.is_ok() {
             let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
             agreement = self.rosters.check(destination.namespace(), part, &writers).await;
