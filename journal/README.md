@@ -9,10 +9,10 @@ figures come from a busy machine, and only those taken side by side can be compa
 | the directory | [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [gray failures](gray-failures.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [chains](chains.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md) |
 | memory | [one store](one-store.md), [the allocator](arena-allocator.md), [slabs or extents](slabs-or-extents.md), [page faults](page-faults.md), [waiting for room](waiting-for-room.md), [closing holes](closing-holes.md), [short of memory](short-of-memory.md), [evicting put blocks](evicting-put-blocks.md) |
 | disks | [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md) |
-| engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [registering the arena](registering-the-arena.md), [loading weights](bug-loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md) |
+| engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md) |
 | weights | [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md) |
 | the network | [links and rates](links-and-rates.md), [several cards](rails.md), [packing bf16](packing.md), [fp8, and cheaper packing](packing-fp8.md), [staging copies](staging-copies.md), [RDMA](rdma.md), [dead links](dead-links.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
 | operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md) |
 | testing | [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md) |
 | figures | [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md) |
-| bugs | each that the last two rounds met has a file named `bug-NAME.md`. Earlier ones were found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md) |
+| bugs | each that the last two rounds met has a file named `bugs/NAME.md`. Earlier ones were found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md) |

@@ -1,7 +1,7 @@
 # A lease that follows the stalls
 
 **Problem.** With a fixed lease of 300 ms, starved owners were deposed although they were alive. Their shards went to their neighbours on the ring, which were then deposed in turn.
-One run issued 6,022 tokens, and 7 with a lease of 3 s ([the bug](bug-harbor-by-keys-stops-in-set-up.md)). A lease of 3 s for everybody would make every silent death cost 3 s.
+One run issued 6,022 tokens, and 7 with a lease of 3 s ([the bug](bugs/harbor-by-keys-stops-in-set-up.md)). A lease of 3 s for everybody would make every silent death cost 3 s.
 
 **Options.**
 

@@ -2,8 +2,8 @@
 
 Blocks that are put for a session are a chain in another shard, and a free must reach them there and on every host that has a copy.
 That rested on three pushes, each sent once: a link in the session's slot, the free of each linked chain, and a message to every member.
-Three known issues were ways to lose one: [a replayed free](bug-replayed-free-skips-put-blocks.md), [a held-up free](bug-put-relies-on-a-namesake-being-freed.md)
-and [a host that is cut off, or a missing link](bug-free-leaves-fallen-back-blocks.md).
+Three known issues were ways to lose one: [a replayed free](bugs/replayed-free-skips-put-blocks.md), [a held-up free](bugs/put-relies-on-a-namesake-being-freed.md)
+and [a host that is cut off, or a missing link](bugs/free-leaves-fallen-back-blocks.md).
 
 ## The chain says whose it is
 
@@ -57,7 +57,7 @@ A turn that has not fallen back takes no stale blocks by key. It would append th
 ## Remembering frees
 
 A fallen-back put on a host without a copy of the session was bound to the first session that was seen. If the name had been freed *and* opened again before that, the blocks stayed until the next free:
-16 of 24 on real processes. The second open could even be [the turn's own](bug-late-open-keeps-freed-blocks.md). "Put, free, open" and "put, first open" left the same two records, and the second must keep its blocks.
+16 of 24 on real processes. The second open could even be [the turn's own](bugs/late-open-keeps-freed-blocks.md). "Put, free, open" and "put, first open" left the same two records, and the second must keep its blocks.
 
 | option | verdict |
 |---|---|

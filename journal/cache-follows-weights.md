@@ -1,7 +1,7 @@
 # The cache follows the weights
 
 **Problem.** Two engines shared 640 of 650 tokens, switched to the next published version, and then shared none until they restarted. A bare pause and resume did the same.
-That was the price of [an earlier fix](bug-reloaded-weights-poison-the-cache.md), and it ruled out a training loop. But a block of other weights is a wrong answer, so guessing is no option.
+That was the price of [an earlier fix](bugs/reloaded-weights-poison-the-cache.md), and it ruled out a training loop. But a block of other weights is a wrong answer, so guessing is no option.
 
 ## How an engine knows its weights
 

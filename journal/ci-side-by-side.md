@@ -36,11 +36,11 @@ So the guests now run before the other suites, beside the builds alone. That cos
 Two more failures were seen under load:
 
 - A test of packing read the source's counter of bytes before the writing thread had run again. It now waits for the count, and has the same bounds.
-- `check` once found a few empty records still listed after a minute. That was [a lost hint](bug-emptied-record-waits-for-a-lost-hint.md).
+- `check` once found a few empty records still listed after a minute. That was [a lost hint](bugs/emptied-record-waits-for-a-lost-hint.md).
 
-One green run was then taken for enough, and the next failed twice: on [a wrong assumption in a test of RDMA](bug-rollout-test-assumes-one-plan.md), and on `check`.
-Looping that check showed what one run had not. It failed 6 times of 44, also at a load of 18: three times on the lost hint, and three on [its judge](bug-resolve-is-shed-after-a-restart.md).
-With both mended, neither came back in 48 runs at a load of 80 to 140. Two of those failed on [a slow handover](bug-slow-handover-makes-turns-fall-back.md), so the engines, which make such a load, now run last.
+One green run was then taken for enough, and the next failed twice: on [a wrong assumption in a test of RDMA](bugs/rollout-test-assumes-one-plan.md), and on `check`.
+Looping that check showed what one run had not. It failed 6 times of 44, also at a load of 18: three times on the lost hint, and three on [its judge](bugs/resolve-is-shed-after-a-restart.md).
+With both mended, neither came back in 48 runs at a load of 80 to 140. Two of those failed on [a slow handover](bugs/slow-handover-makes-turns-fall-back.md), so the engines, which make such a load, now run last.
 
 ## A machine of half the speed
 

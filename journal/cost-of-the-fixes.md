@@ -1,6 +1,6 @@
 # What the last round's fixes have cost
 
-Each file `bug-NAME.md` has its own cost in availability, formats and messages, and [the changelog](../CHANGELOG.md) has those that users will notice. The protocol's version went from 8 to 9.
+Each file `bugs/NAME.md` has its own cost in availability, formats and messages, and [the changelog](../CHANGELOG.md) has those that users will notice. The protocol's version went from 8 to 9.
 
 These runs are of seed 1, on 32 cores of an otherwise idle EPYC, with the two commits taking turns. None had a miss, a failed turn or a wrong block.
 
@@ -19,7 +19,7 @@ So `turns` is about 7% slower. Which fix costs that was not traced. One pair of 
 | `turns`, `tail_ms` | 46.6, 46.1, 51.1 | 50.9, 51.8, 53.6 |
 | `turns`, median in ms | 2.71, 2.51, 2.75 | 2.69, 2.76, 2.79 |
 
-The median tail is 11% longer, though the ranges just overlap. `workday` was not measured again. Searches by keys have [a cost of their own](bug-crowded-key-hides-sessions.md).
+The median tail is 11% longer, though the ranges just overlap. `workday` was not measured again. Searches by keys have [a cost of their own](bugs/crowded-key-hides-sessions.md).
 
 Neither was measured after 94b8a52c, so the speed that later fixes have cost is not known.
 

@@ -118,4 +118,4 @@ With its limit at half of memory instead of a quarter, the quiet machine gave 51
 - In overload the tier does not degrade gently. With a load average over 110 and the replayer itself 400 ms late, two runs of `workday-faults` had 497 and 2,686 failed turns, many of them `Full`.
   Every waiting read then had a batch under way, and all filled memory together. Now only the first may pass the window, but that overload was not repeated.
 - On `workday` a node ends with about 240 MB outside its arena, against 50 without disks. The one heap that was sampled had 31 MB live in 106 resident, with 41 threads. The buffers do not shrink with the trace's scale.
-- After a crash a holder knows only [when each session was last written](bug-full-drives-evict-out-of-order.md), and evicts in that order until they are used again.
+- After a crash a holder knows only [when each session was last written](bugs/full-drives-evict-out-of-order.md), and evicts in that order until they are used again.

@@ -3,7 +3,7 @@
 ## The problem
 
 No record said where a stripe lay. Each holder worked that out from its own pings, and a fragment could be on any stand-in, so a miss asked every member.
-Repair, drains and narrowing were three algorithms, and nine kinds of news started a round. News that was lost [left a chunk without parity](bug-repair-may-miss-a-chunk.md).
+Repair, drains and narrowing were three algorithms, and nine kinds of news started a round. News that was lost [left a chunk without parity](bugs/repair-may-miss-a-chunk.md).
 
 ## The design
 
@@ -40,7 +40,7 @@ Repair, drains and narrowing were three algorithms, and nine kinds of news start
 
 ## What was given up
 
-- Stand-ins. That [cost data on small drives](bug-small-holder-evicts-beside-room.md) and [without etcd](bug-no-replacement-without-etcd.md), which has been mended since.
+- Stand-ins. That [cost data on small drives](bugs/small-holder-evicts-beside-room.md) and [without etcd](bugs/no-replacement-without-etcd.md), which has been mended since.
 - A group widens again when a host returns, which rewrites its chunks a second time.
 - Two sides of a partition that both reach etcd, and both have enough hosts, take turns at a record every few seconds. That costs copies and no data.
 

@@ -80,7 +80,7 @@ On [separate machines](runs-on-separate-machines.md#an-owner-alone-and-then-with
 
 The rule holds for every handover, so also for a takeover or a recovery: a node that is cut off keeps its cut and stages nothing. With one silent peer an owner still waits ten terms.
 
-That rule still took a refused connection for a process that had ended, and counted nodes instead of hosts. [Its successor](bug-lone-owner-loses-lists.md) looks only at the members' records.
+That rule still took a refused connection for a process that had ended, and counted nodes instead of hosts. [Its successor](bugs/lone-owner-loses-lists.md) looks only at the members' records.
 
 ## What went wrong on real processes
 

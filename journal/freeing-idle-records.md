@@ -54,7 +54,7 @@ A fork's inherited blocks must keep it if only idle forks list them, and must no
 
 | rule for an inherited chunk not to count | outcome |
 |---|---|
-| Never counts | [A fork was freed with what only it listed](bug-fork-freed-with-its-inheritance.md) |
+| Never counts | [A fork was freed with what only it listed](bugs/fork-freed-with-its-inheritance.md) |
 | Another record lists it | Twins free each other |
 | Another record has used it in the latter half of this one's idleness | The first plan. A parent that is used until it is freed leaves that mark behind, and both twins go. The property test shows it |
 | The same, and after the owner first found this one's own chunks gone | Chosen. That other record was alive then. It costs one more look |
@@ -63,13 +63,13 @@ So an idle parent no longer ends its forks. They go when its blocks are evicted,
 
 A fork that has appended nothing can lose nothing to eviction, and a living prompt kept it for ever: the directory grew by one entry for each. To free it after a minute would destroy snapshots
 that nothing presses on. It now counts as evicted once the shard has freed, for eviction, a named session of its namespace that was used later. Chains are no such evidence, since unread ones are evicted young,
-and [neither are sessions that a crash has emptied](bug-crash-frees-snapshots.md). That still lost snapshots, so it now [applies to them only while they crowd their shard](bug-crash-frees-snapshots.md#so-did-real-eviction).
+and [neither are sessions that a crash has emptied](bugs/crash-frees-snapshots.md). That still lost snapshots, so it now [applies to them only while they crowd their shard](bugs/crash-frees-snapshots.md#so-did-real-eviction).
 
 ## Silence
 
-For chains, one silent host used to count as having one fragment, [which lost whole copies](bug-narrow-session-freed-while-holder-is-away.md). The strict rule alone lets chains pile up while any host is down,
+For chains, one silent host used to count as having one fragment, [which lost whole copies](bugs/narrow-session-freed-while-holder-is-away.md). The strict rule alone lets chains pile up while any host is down,
 until their shard is full. So a host's drives are not waited for if the record is younger than that host's silence: it has lost its shards, and nothing has come from it since before the record's first stamp.
-It is still asked. The records that it holds up are then those that existed when it fell silent, and [later forks whose inheritance only it may have](bug-late-fork-freed-while-its-holder-is-away.md).
+It is still asked. The records that it holds up are then those that existed when it fell silent, and [later forks whose inheritance only it may have](bugs/late-fork-freed-while-its-holder-is-away.md).
 
 The owner keeps that stamp in memory. After a takeover, the records that exist then are held up too, until the host returns or is forgotten.
 

@@ -1,7 +1,7 @@
 # One index of keys
 
 **Problem.** A put's writer pushed a hint for each key, once. Each way of losing that had its own cure: every holder scanned its memory, every owner
-[read all of its chains from the drives](bug-one-death-reads-every-chain.md), and a sweep committed in every shard to learn which chains had ended. Named sessions have [a second index](prefix-index.md) and a second search.
+[read all of its chains from the drives](bugs/one-death-reads-every-chain.md), and a sweep committed in every shard to learn which chains had ended. Named sessions have [a second index](prefix-index.md) and a second search.
 
 The plan was one index, derived from committed records. Its publisher was to be built first, and given up if `harbor` lost more than a tenth.
 

@@ -1,8 +1,8 @@
 # Registering the arena with a GPU
 
 A review read the adapters against CUDA's documents and against reports of other projects. One call, `cuMemHostRegister` of the whole arena inside the first load, had three faults:
-it [allocated what the node had not backed](bug-engine-faults-in-the-arena.md), it [was refused for large arenas](bug-large-arena-is-not-registered.md),
-and it [was refused where read-only memory is not supported](bug-read-only-registration-is-refused.md). **Nothing here was measured on a GPU.** The driver's limits and costs are the review's.
+it [allocated what the node had not backed](bugs/engine-faults-in-the-arena.md), it [was refused for large arenas](bugs/large-arena-is-not-registered.md),
+and it [was refused where read-only memory is not supported](bugs/read-only-registration-is-refused.md). **Nothing here was measured on a GPU.** The driver's limits and costs are the review's.
 
 ## The design
 
@@ -14,7 +14,7 @@ A load asks only which parts are registered now, and sends the rest through a ri
 | What has the node backed? | `mincore` of the part, its last page first | `st_blocks` tells only when all is there, which is four minutes for 300 GB. A message from the node would need a protocol for what the kernel knows |
 | How large is a part? | 256 MiB, which holds the driver's locks for about 25 ms | 64 GiB, as in vLLM, fails under Linux 6.11 to 6.13, and would hold them for 6 s |
 | Where do parts end? | At multiples of that in the address space, so a copy is cut without knowing any registration | At offsets in the arena, which `copy_blocks` does not know |
-| A driver without read-only registration | The ring | A writable mapping, which [a stray pointer could use](bug-stray-write-changes-another-engines-block.md) |
+| A driver without read-only registration | The ring | A writable mapping, which [a stray pointer could use](bugs/stray-write-changes-another-engines-block.md) |
 | A node that does not answer | Unregistered like a dead one, a part at a time, so a short stall costs few parts | Telling the two apart, which a timeout cannot |
 
 The public `Registration` still tries one call first. Programs that followed the documents copy a block with `copy_`, and that fails if the block spans two parts.

@@ -5,8 +5,8 @@
 A truncate or a fork that ends inside a chunk must get the blocks behind it off the drives, and the drives keep chunks whole. So the call copied the blocks that stay,
 listed the copy, and waited until that was written, behind all other writes. In a run of `workday`, 40 of the 141 slowest turns were such rewinds. In `hybrid` every turn is one.
 
-The wait did not even make it safe. It ended after 1 s, and [the copy could then die with its home](bug-kept-blocks-die-with-their-home.md). Without room for the copy,
-[the blocks that were cut off stayed](bug-cut-blocks-stay-on-disk.md) if the home ended.
+The wait did not even make it safe. It ended after 1 s, and [the copy could then die with its home](bugs/kept-blocks-die-with-their-home.md). Without room for the copy,
+[the blocks that were cut off stayed](bugs/cut-blocks-stay-on-disk.md) if the home ended.
 
 ## Options
 

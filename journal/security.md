@@ -53,7 +53,7 @@ walking those headers, which reading rustls's source showed to be wrong. A curso
 
 ## Payloads
 
-Payloads are now [encrypted by default](bug-blocks-cross-a-secured-cluster-in-clear.md). Where both ends turn that off,
+Payloads are now [encrypted by default](bugs/blocks-cross-a-secured-cluster-in-clear.md). Where both ends turn that off,
 a stream proves both ends by TLS, carries its greeting inside, and then goes on in the clear, so that `sendfile` and reading straight into the arena still work.
 The greeting names the callee, so a stranger who relays a handshake to another member gains nothing. Fetching 512 MiB costs 0.31–0.41 CPU s/GB without
 certificates, 0.36 with them, and 1.15 encrypted. The kernel here has no TLS offload, so that was not tried.

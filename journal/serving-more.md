@@ -24,7 +24,7 @@ on the first 70 s of seed 1 at a quarter of the size.
 | Pack chains and only copies too | A chain is found by its resident keys. An only copy that had rotted would be found out late |
 
 The plan was that most code would treat a packed chunk as one that is only on the drives. But `Cached::is_resident` took it for resident while `get` gave nothing,
-and so [searches by keys missed packed sessions](bug-packed-session-missed-by-keys.md).
+and so [searches by keys missed packed sessions](bugs/packed-session-missed-by-keys.md).
 
 **Two wrong guesses.** A story in which a host goes round 19 sessions with room for 16 gained nothing at all.
 

@@ -61,7 +61,7 @@ SGLang has no sessions, so its states are puts. One of over 64 MiB was never sto
 
 ## After drive groups
 
-Drive groups [broke milestones](bug-milestone-in-another-group.md), and `hybrid` with them. These are single runs of seed 943, with `--shrink 8` and cut after 35 s, on a debugging build and a busy machine.
+Drive groups [broke milestones](bugs/milestone-in-another-group.md), and `hybrid` with them. These are single runs of seed 943, with `--shrink 8` and cut after 35 s, on a debugging build and a busy machine.
 
 | | `workday` | `hybrid`, before the fix (two runs) | after it |
 |---|---|---|---|

@@ -24,7 +24,7 @@ These were rejected on paper:
 | The first put inherits the session's chunks, as a fork does | The conversation would then be an ordinary chain. But the list may be older than a free, and `resolve(keys)` would bring those blocks back |
 | A spare copy made from the backup's record | An unconfirmed append's reply could later meet a copy that has moved on. So the chunks are held apart, for 30 s |
 
-**A put can meet a dead shard too.** Every later turn would then miss that key, and put from it again, for as long as the outage lasted. So the client begins such a put at another of its keys. That was [undone later](bug-fallback-put-loser-served.md), since it gave keys second versions.
+**A put can meet a dead shard too.** Every later turn would then miss that key, and put from it again, for as long as the outage lasted. So the client begins such a put at another of its keys. That was [undone later](bugs/fallback-put-loser-served.md), since it gave keys second versions.
 
 **A turn looks for the rest of its keys only if the session missed nothing.** Otherwise the keys lead to the same silent holder, and cost another half second.
 So a session whose home is dead is recomputed once more when its shard returns.

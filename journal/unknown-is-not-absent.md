@@ -2,7 +2,7 @@
 
 **Problem.** A lookup gave each member of a shard's group 250 ms, and then took the key for absent. So did a search whose chain's shard did not list the chain in 2 s, or whose own time ran out.
 The caller recomputed the blocks and put them, which added load exactly when shards were slow. A backup's answer counted too, although a backup has no hints and may be behind.
-In a put it gave [a wrong answer](bug-branch-lets-a-losing-put-win.md).
+In a put it gave [a wrong answer](bugs/branch-lets-a-losing-put-win.md).
 
 **Options.**
 
@@ -17,7 +17,7 @@ It gives up when the shard counts as down, which is after a silent second or at 
 
 Two silences are still misses, on purpose. One is a holder that does not answer: its keys must be put again, or they would be missed for as long as it is away. The other is a host that is asked for its sessions, for the same reason.
 
-**Tests.** `a_key_whose_shard_answers_late_is_found` and `a_key_whose_shard_is_silent_is_unknown_and_not_absent`. The judge of `tensorkeel check` used to blame any `shed` without a fetch limit. It now allows one by keys, during a fault, after a second or [when its timeout has run out](bug-resolve-is-shed-after-a-restart.md).
+**Tests.** `a_key_whose_shard_answers_late_is_found` and `a_key_whose_shard_is_silent_is_unknown_and_not_absent`. The judge of `tensorkeel check` used to blame any `shed` without a fetch limit. It now allows one by keys, during a fault, after a second or [when its timeout has run out](bugs/resolve-is-shed-after-a-restart.md).
 
 **Cost.** A resolve that ends at a key of a silent owner waits for the takeover, as its put always did. Nothing changes while owners answer in 250 ms.
 

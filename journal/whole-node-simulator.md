@@ -77,22 +77,22 @@ Each got one minute on 7 cores of a busy machine, in the profile of the tests, w
 
 | the bug | kind | seeds that failed | core-seconds to the first |
 |---|---|---|---|
-| [cut blocks stay on disk](bug-cut-blocks-stay-on-disk.md) | liveness | 28 of 60 | 42 |
-| [a restarted home hides its sessions' keys](bug-restarted-home-hides-session-keys.md) | keys | 20 of 37 | 42 |
-| [a failed drive is never made up for](bug-failed-drive-is-never-made-up-for.md) | placement | 5 of 36 | 35 |
-| [stripes stay wide](bug-stripes-stay-wide.md) | placement | 3 of 53 | 63 |
-| [one of two drives fails](bug-one-of-two-drives-fails.md) | placement | 1 of 28 | 350 |
-| [a fork hides its parent](bug-fork-hides-its-parent.md) | keys | **none** of 44 | |
-| [a dead writer leaves keys unhinted](bug-dead-writer-leaves-keys-unhinted.md) | keys | **none** of 29 | |
-| [a repair is not resumed](bug-repair-is-not-resumed.md) | placement | **none** of 42 | |
-| [a silent holder stays excluded](bug-silent-holder-stays-excluded.md) | placement | **none** of 32 | |
-| [a rolling restart misses forks](bug-rolling-restart-misses-forks.md) | liveness | **none** of 37 | |
-| [a dead forker leaves no reference](bug-dead-forker-leaves-no-reference.md) | liveness | **none** of 40 | |
+| [cut blocks stay on disk](bugs/cut-blocks-stay-on-disk.md) | liveness | 28 of 60 | 42 |
+| [a restarted home hides its sessions' keys](bugs/restarted-home-hides-session-keys.md) | keys | 20 of 37 | 42 |
+| [a failed drive is never made up for](bugs/failed-drive-is-never-made-up-for.md) | placement | 5 of 36 | 35 |
+| [stripes stay wide](bugs/stripes-stay-wide.md) | placement | 3 of 53 | 63 |
+| [one of two drives fails](bugs/one-of-two-drives-fails.md) | placement | 1 of 28 | 350 |
+| [a fork hides its parent](bugs/fork-hides-its-parent.md) | keys | **none** of 44 | |
+| [a dead writer leaves keys unhinted](bugs/dead-writer-leaves-keys-unhinted.md) | keys | **none** of 29 | |
+| [a repair is not resumed](bugs/repair-is-not-resumed.md) | placement | **none** of 42 | |
+| [a silent holder stays excluded](bugs/silent-holder-stays-excluded.md) | placement | **none** of 32 | |
+| [a rolling restart misses forks](bugs/rolling-restart-misses-forks.md) | liveness | **none** of 37 | |
+| [a dead forker leaves no reference](bugs/dead-forker-leaves-no-reference.md) | liveness | **none** of 40 | |
 
 The six misses had about 8 core-minutes each, where ten minutes of 32 cores are 320. So they are not shown to be out of reach. Two probably are, since the audit excuses what a host had not written when it died.
 
-It also found what nobody knew: [two ways for a repair to pass over a fork](bug-repair-passes-over-a-fork.md), in the first two minutes on 32 cores, [keys that stay without hints](bug-deaf-owner-leaves-keys-unhinted.md),
-and [the cost of one death](bug-one-death-reads-every-chain.md).
+It also found what nobody knew: [two ways for a repair to pass over a fork](bugs/repair-passes-over-a-fork.md), in the first two minutes on 32 cores, [keys that stay without hints](bugs/deaf-owner-leaves-keys-unhinted.md),
+and [the cost of one death](bugs/one-death-reads-every-chain.md).
 
 One failure is not explained. In 110 seeds after the repair's fix, one lost a fork whose parent had been freed before it was written. The forker's drive hung, and it was killed 0.3 s later.
 It may have died in the middle of writing the chunk, which the audit would wrongly take for written. No campaign of an hour has been run yet.

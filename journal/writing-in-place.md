@@ -56,7 +56,7 @@ protection key on the writable mapping could stop wild pointers, though not host
 
 ## Without a writable mapping
 
-That mapping was [a bug](bug-stray-write-changes-another-engines-block.md): one engine's stray pointer gave another a wrong block. The aim was to have nothing writable but the caller's
+That mapping was [a bug](bugs/stray-write-changes-another-engines-block.md): one engine's stray pointer gave another a wrong block. The aim was to have nothing writable but the caller's
 own reservation, and that only during its copy. Blocks are aligned to 64 bytes, so no mapping can end where a reservation does. Every way therefore uses `pwrite` for the edges at least.
 
 Commit `c069d487` has all the ways side by side (`cargo run --release --example writers BUSY_THREADS [small-pages]`), and `1eda498b` removes them.

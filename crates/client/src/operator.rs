@@ -26,7 +26,7 @@ impl Client {
     }
 
     // Lets a drain end although the other drives are full. Off because it costs misses: an eighth of all
-    // blocks in journal/bug-drain-full-drives.md. Call it when the host must go and its drain is stuck for
+    // blocks in journal/bugs/drain-full-drives.md. Call it when the host must go and its drain is stuck for
     // room.
     /// Lets `node`, which is draining, make the others evict from their drives if those are full. That costs misses.
     ///

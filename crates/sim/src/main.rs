@@ -30,12 +30,12 @@ enum Command {
         #[arg(long)]
         memory: bool,
         // Reaches the takeovers that only large shards have:
-        // journal/bug-large-shard-takeover-takes-seconds.md. Turn it on after a change to those. The gain was
+        // journal/bugs/large-shard-takeover-takes-seconds.md. Turn it on after a change to those. The gain was
         // not measured, and no reason is recorded for leaving it off.
         /// Begin with large shards.
         #[arg(long, conflicts_with = "memory")]
         large: bool,
-        // Adds the sequences of faults behind bugs that plain seeds missed: journal/bug-checks-lacked-faults.md.
+        // Adds the sequences of faults behind bugs that plain seeds missed: journal/bugs/checks-lacked-faults.md.
         // Off so that the seeds which tests and the journal name keep their histories. Turn it on for one
         // campaign after any change to groups, drains or placement.
         /// Add cuts that a crash follows, resets, stalls during drains, and growth.

@@ -50,7 +50,7 @@ class TensorkeelAdapter(L2AdapterInterface):
         super().__init__()
         self._layer = Layer.from_options(options)
         # `weights` and `no_lora` let engines without our plugin share objects. Off because a false claim
-        # gives one model's objects to another: journal/bug-lmcache-names.md. Set both only if no engine of
+        # gives one model's objects to another: journal/bugs/lmcache-names.md. Set both only if no engine of
         # this server has adapters, and change `weights` with each release. The gain was not measured.
         self._weights, self._no_lora = options.get("weights"), options.get("no_lora") is True
         self._stores, self._lookups, self._loads = _Tasks(), _Tasks(), _Tasks()

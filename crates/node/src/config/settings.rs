@@ -274,7 +274,7 @@ pub struct Settings {
     pub http_public: Option<String>,
     // Hides the token and the names of sessions from the network. Off because it needs certificates, and
     // probes that speak HTTPS. Set it with a token or a public page (docs/security.md). No gain was measured.
-    // The journal has only a bug of it: journal/bug-revocation-reported-but-not-applied.md.
+    // The journal has only a bug of it: journal/bugs/revocation-reported-but-not-applied.md.
     /// A directory like that of --certs, or that very one. With it, --http serves only HTTPS
     #[arg(help_heading = "Monitoring")]
     #[arg(long, env = "TENSORKEEL_HTTP_CERTS", value_name = "DIR")]

@@ -218,7 +218,7 @@ impl Pace {
 }
 
 // With a weight of 50 the test of a split passes beside 45 busy loops:
-// journal/bug-tests-on-a-starved-machine.md. Unset because it falsifies the load. Set it only in such a test.
+// journal/bugs/tests-on-a-starved-machine.md. Unset because it falsifies the load. Set it only in such a test.
 /// For how many a shard's request counts. With it a test on real processes makes a shard busy, however slow its machine.
 fn request_weight() -> u64 {
     #[cfg(feature = "safeguard-switches")]

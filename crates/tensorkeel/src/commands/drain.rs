@@ -26,7 +26,7 @@ pub(crate) struct Args {
     undo: bool,
     // Lets a drain end although the other drives are over 94% full, as warm ones are. Off because it costs
     // misses: a drain that evicted from drives 87% full lost an eighth of all blocks
-    // (journal/bug-drain-full-drives.md). Use it when the host must go and the drain is stuck for room.
+    // (journal/bugs/drain-full-drives.md). Use it when the host must go and the drain is stuck for room.
     /// Accepts misses where the other hosts' drives have no room: they evict their idlest sessions
     #[arg(long, conflicts_with = "undo")]
     evict: bool,

@@ -35,7 +35,7 @@ pub(super) struct RestoreArgs {
     /// Discards the cluster that etcd holds, if it holds one
     #[arg(long)]
     replace: bool,
-    // Gets past a stranger that has a member's port, as in journal/bug-recorded-backup-names-live-ports.md.
+    // Gets past a stranger that has a member's port, as in journal/bugs/recorded-backup-names-live-ports.md.
     // Off because a node that still runs would go on serving its engines (journal/restoring-the-catalog.md).
     // Use it only once every node has stopped. No gain was measured.
     /// Goes ahead even though something listens at a member's address
