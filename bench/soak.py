@@ -207,8 +207,8 @@ def main():
         "--young", action="store_true", help="sets each session up in one append, to show warm-up"
     )
     # --disk also soaks the disk tier, where it found a heap that grew by 4.8%:
-    # journal/bugs/soak-with-disks-grows.md. Off because nodes have no such tier by default. Turn it on after a
-    # change to it.
+    # journal/bugs/soak-with-disks-grows.md. Off because nodes have no such tier by default. Turn it on after
+    # a change to it.
     parser.add_argument("--disk", type=int, default=0, metavar="MIB", help="gives each host a cache disk")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:

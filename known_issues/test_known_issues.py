@@ -1,11 +1,11 @@
-"""Shows each bug that README.md lists under "Known issues". Run it through `make test-known-issues`.
+"""Shows each bug that docs/known-issues.md lists. Run it through `make test-known-issues`.
 
 Every file with a hyphen in its name is a script that sets a scene on real processes. It exits with 1 if it
 has shown its bug, with 0 if it has not, and with 2 if it could not set its scene. It can also be run by
 itself, from the project's root. Its output is kept in target/known-issues.
 
 Many of them are races, so no outcome fails the run. When a bug is fixed, give it an ordinary test, and delete
-its script and its row in README.md.
+its script and its row in docs/known-issues.md.
 """
 
 from pathlib import Path

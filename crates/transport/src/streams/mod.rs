@@ -491,7 +491,7 @@ mod tests {
         assert_eq!([before, after].map(|it| it.unwrap_err().kind()), [io::ErrorKind::ConnectionReset; 2]);
     }
 
-    /// Expected to fail: the README lists it as a known issue.
+    /// Expected to fail: `docs/known-issues.md` lists it.
     #[tokio::test]
     #[should_panic(expected = "the write waited out its timeout")]
     async fn a_write_to_a_forgotten_stream_breaks_before_its_timeout() {
