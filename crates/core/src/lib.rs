@@ -17,6 +17,7 @@ mod member;
 mod name;
 mod negotiation;
 pub mod policy;
+mod rate;
 mod shard;
 mod stored;
 pub mod weights;
@@ -31,6 +32,7 @@ pub use key_list::{KeyList, KeyListBuilder, RUN_KEYS};
 pub use member::{Incarnation, Member, NodeId, NodeKey};
 pub use name::{Name, Namespace, SessionId};
 pub use negotiation::{Protocol, Protocols, Since};
+pub use rate::parse_rate;
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.

@@ -110,6 +110,8 @@ impl Admin {
         ClusterMap {
             members: topology.members().cloned().collect(),
             shards: topology.shards().cloned().collect(),
+            silent: self.directory.silent_members().iter().map(|node| node.key).collect(),
+            degraded: topology.degraded().map(|node| node.key).collect(),
         }
     }
 }

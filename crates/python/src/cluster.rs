@@ -37,13 +37,16 @@ pub(crate) struct Options {
 pub(crate) fn start_cluster(options: Options) -> PyResult<Call> {
     let bytes =
         |text: String| text.parse::<ByteSize>().map(|size| size.as_u64()).map_err(PyValueError::new_err);
+    let rate = |text: String| {
+        tensorkeel_core::parse_rate(&text).map_err(|error| PyValueError::new_err(error.to_string()))
+    };
     let start = LocalCluster::start(ClusterOptions {
         hosts: options.hosts.0 as usize,
         memory_bytes: bytes(options.memory)?,
         disk_bytes: bytes(options.disk)?,
-        disk_bytes_per_s: options.disk_rate.map(bytes).transpose()?,
-        write_budget_bytes_per_s: options.write_budget.map(bytes).transpose()?,
-        link_bytes_per_s: options.link_rate.map(bytes).transpose()?,
+        disk_bytes_per_s: options.disk_rate.map(rate).transpose()?,
+        write_budget_bytes_per_s: options.write_budget.map(rate).transpose()?,
+        link_bytes_per_s: options.link_rate.map(rate).transpose()?,
         metadata_members: options.metadata_members.0 as usize,
         lease: options.lease.map(|lease| lease.0),
         secure: options.secure,

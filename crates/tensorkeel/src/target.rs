@@ -62,7 +62,7 @@ impl HostsTarget {
             bail!("no node or host is called {name}; see `tensorkeel status`");
         }
         if let Some(rack) = self.racks.iter().find(|rack| !members.iter().any(|it| is_in(it, rack))) {
-            bail!("no node is in the rack {rack}; see `tensorkeel status --json`");
+            bail!("no node is in the rack {rack}; see `tensorkeel status`");
         }
         if !self.hosts.is_empty() || !self.racks.is_empty() {
             members.retain(|it| {

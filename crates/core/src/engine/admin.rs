@@ -146,6 +146,10 @@ pub struct ClusterMap {
     pub members: Vec<Member>,
     /// Every shard, in order.
     pub shards: Vec<ShardConfig>,
+    /// The members that seem dead. One that is paused or cut off does too.
+    pub silent: Vec<NodeKey>,
+    /// Those that answer far more slowly than the rest.
+    pub degraded: Vec<NodeKey>,
 }
 
 impl ClusterMap {

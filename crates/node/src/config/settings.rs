@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer};
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
-use tensorkeel_core::{Member, Name};
+use tensorkeel_core::{Member, Name, parse_rate};
 use tensorkeel_transport::{MAX_RAILS, Packing};
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
@@ -116,7 +116,7 @@ pub struct Settings {
     // With a rate, background traffic yields to turns, the oldest long fetch goes first, and fetches use the
     // host's own drives. That takes an eighth off `workday`'s tail: journal/oldest-fetch-first.md. Off because it
     // is also a cap. Set it to a little under a card's rate, or to imitate a slower link.
-    /// Limits each card's traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
+    /// Limits each card's traffic with peers to this many bytes a second, such as 12.5GB or 100Gbit [default: no limit]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
@@ -309,7 +309,8 @@ pub struct Settings {
 impl Settings {
     /// Fills the gaps from the file and the defaults, and checks every value.
     pub fn resolve(self) -> Result<Config, ConfigError> {
-        let file = self.config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
+        let config = self.config.map(|path| check_path("config", path)).transpose()?;
+        let file = config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
         // Gives `None` for a setting that is in neither, and returns the error for one that is wrong.
         macro_rules! setting {
             ($name:ident, $expected:literal, $parse:expr) => {
@@ -319,11 +320,16 @@ impl Settings {
                     .transpose()?
             };
         }
+        macro_rules! path {
+            ($name:ident) => {
+                self.$name.or(file.$name).map(|path| check_path(stringify!($name), path)).transpose()?
+            };
+        }
 
         let machine = Name::new(&machine_name()).expect("a machine's name is short and not empty");
         let name = setting!(name, "1 to 512 bytes of text", |text| Name::new(text).ok());
         let name = name.unwrap_or_else(|| machine.clone());
-        let socket = self.socket.or(file.socket).unwrap_or_else(default_socket);
+        let socket = path!(socket).unwrap_or_else(default_socket);
         check("socket", &socket.to_string_lossy(), "a path of 1 to 103 bytes", |path| {
             (1..=MAX_SOCKET_PATH_BYTES).contains(&path.len()).then_some(())
         })?;
@@ -343,7 +349,8 @@ impl Settings {
         let memory = setting!(memory, "a size of at least 1MiB, such as 300GB", |text| size(text, 1 << 20));
         let http = setting!(http, "an IP address and port, such as 127.0.0.1:7421", parsed);
         let public = setting!(http_public, "true or false", parsed).unwrap_or(false);
-        let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| default_data_dir(&name));
+        let (certs, token_file) = (path!(http_certs), path!(http_token_file));
+        let data_dir = path!(data_dir).unwrap_or_else(|| default_data_dir(&name));
         let cache_disk = CacheDisk {
             capacity_bytes: setting!(cache_disk, "0, or a size of at least 1MiB, such as 14TB", |text| {
                 size(text, 0).filter(|&bytes| bytes == 0 || bytes >= 1 << 20)
@@ -352,10 +359,14 @@ impl Settings {
             dirs: check_dirs(
                 self.cache_dirs.or(file.cache_dirs).unwrap_or_else(|| vec![data_dir.join("cache")]),
             )?,
-            bytes_per_s: setting!(cache_disk_rate, "at least 1KB a second, such as 14GB", rate),
+            bytes_per_s: setting!(
+                cache_disk_rate,
+                "at least 1KB a second, such as 14GB for bytes or 112Gbit for bits",
+                rate
+            ),
             write_budget_bytes_per_s: setting!(
                 cache_write_budget,
-                "at least 1KB a second, such as 300MB",
+                "at least 1KB a second, such as 300MB for bytes or 2.4Gbit for bits",
                 rate
             ),
         };
@@ -364,15 +375,11 @@ impl Settings {
             ["always", "never"].contains(&text).then_some(text == "always")
         });
         let spare_rate =
-            setting!(spare_rate, "at least 1KB a second, such as 200MB", rate).unwrap_or(200_000_000);
+            setting!(spare_rate, "at least 1KB a second, such as 200MB for bytes or 1.6Gbit for bits", rate)
+                .unwrap_or(200_000_000);
 
         Ok(Config {
-            http: http.map(|listen| HttpConfig {
-                listen,
-                public,
-                certs: self.http_certs.or(file.http_certs),
-                token_file: self.http_token_file.or(file.http_token_file),
-            }),
+            http: http.map(|listen| HttpConfig { listen, public, certs, token_file }),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
             rack: setting!(rack, "1 to 512 bytes of text", |text| Name::new(text).ok()),
             transient: setting!(transient, "true or false", parsed).unwrap_or(false),
@@ -395,8 +402,8 @@ impl Settings {
                 admin_group: setting!(admin_group, "a group's number, such as 1000", parsed),
                 quota_bytes: setting!(engine_quota, "a size, such as 100GB", |text| size(text, 1)),
             },
-            certs: self.certs.or(file.certs),
-            etcd_certs: self.etcd_certs.or(file.etcd_certs),
+            certs: path!(certs),
+            etcd_certs: path!(etcd_certs),
             encrypt_payloads: setting!(encrypt_payloads, "true or false", parsed),
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir,
@@ -422,7 +429,11 @@ impl Settings {
             })
             .unwrap_or(Duration::from_millis(300)),
             rails: check_rails(self.rails.or(file.rails).unwrap_or_default())?,
-            link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", rate),
+            link_bytes_per_s: setting!(
+                link_rate,
+                "at least 1KB a second, such as 12.5GB for bytes or 100Gbit for bits",
+                rate
+            ),
             processors: setting!(processors, "a whole number of at least 1", |text| {
                 text.parse().ok().filter(|&count| count > 0)
             })
@@ -510,7 +521,20 @@ fn check_rails(rails: Vec<String>) -> Result<Vec<SocketAddr>, ConfigError> {
     )
 }
 
+/// Expands `~`, which no shell does in a file, after `=` or after a comma. A URL would become a folder called `s3:`.
+fn check_path(setting: &'static str, path: PathBuf) -> Result<PathBuf, ConfigError> {
+    let expected =
+        "a path on this machine, such as /nvme0/tensorkeel or ~/tensorkeel, with no URL, ~user or $VARIABLE";
+    check(setting, &path.to_string_lossy(), expected, |text| match path.strip_prefix("~") {
+        Ok(rest) => env::home_dir().map(|home| home.join(rest)),
+        Err(_) => (!text.contains("://") && !text.starts_with(['~', '$', ' '])).then(|| path.clone()),
+    })
+}
+
 fn check_dirs(dirs: Vec<PathBuf>) -> Result<Vec<PathBuf>, ConfigError> {
+    // A space after a comma would make the next path a relative one.
+    let dirs = dirs.into_iter().map(|dir| dir.to_str().map_or(dir.clone(), |text| text.trim_start().into()));
+    let dirs = dirs.map(|dir| check_path("cache_dirs", dir)).collect::<Result<Vec<_>, _>>()?;
     let is_usable = |(i, dir): (usize, &PathBuf)| !dir.as_os_str().is_empty() && !dirs[..i].contains(dir);
     let are_usable = !dirs.is_empty() && dirs.iter().enumerate().all(is_usable);
     let list = dirs.iter().map(|dir| dir.to_string_lossy()).collect::<Vec<_>>().join(",");
@@ -546,7 +570,7 @@ fn size(text: &str, at_least: u64) -> Option<u64> {
 }
 
 fn rate(text: &str) -> Option<u64> {
-    size(text.trim_end_matches("/s"), 1000)
+    parse_rate(text).ok().filter(|&bytes| bytes >= 1000)
 }
 
 fn period(text: &str) -> Option<Duration> {
@@ -612,6 +636,17 @@ mod tests {
     }
 
     #[test]
+    fn bits_and_the_home_directory_are_understood() {
+        let file =
+            "link_rate = '100Gbit'\ndata_dir = '~/data'\ncache_disk = '1GiB'\ncache_dirs = ['~', ' /b~']";
+
+        let (config, home) = (with_file(file, Settings::default()).unwrap(), env::home_dir().unwrap());
+
+        assert_eq!((config.link_bytes_per_s, config.data_dir), (Some(12_500_000_000), home.join("data")));
+        assert_eq!(config.cache_disk.unwrap().dirs, [home, "/b~".into()]);
+    }
+
+    #[test]
     fn a_mistake_names_the_setting_and_the_fix() {
         for (file, setting, fix) in [
             ("memory = 'lots'", "TENSORKEEL_MEMORY", "300GB"),
@@ -619,6 +654,10 @@ mod tests {
             ("cache_disk = 300", "--cache-disk", "1MiB"),
             ("cache_dirs = []", "--cache-dirs", "/nvme0/cache"),
             ("cache_dirs = ['/a', '/a/']", "--cache-dirs", "different"),
+            ("cache_dirs = ['/a', 's3://bucket/cold']", "s3://bucket/cold", "no URL"),
+            ("data_dir = '$HOME/data'", "--data-dir", "~/tensorkeel"),
+            ("certs = '~ops/certs'", "--certs", "~user"),
+            ("link_rate = '100Gb'", "--link-rate", "100Gbit for bits"),
             ("cache_stripe = '3+5'", "--cache-stripe", "3+1"),
             ("lease = 300", "--lease", "300ms"),
             ("initial_hosts = 0", "--initial-hosts", "at least 1"),

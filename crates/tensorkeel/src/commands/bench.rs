@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bytesize::ByteSize;
 use tensorkeel_bench::{Bench, FETCH_LIMIT, Options, Routing, Trace, Verify};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 
@@ -63,8 +62,8 @@ pub(crate) struct Args {
     // tail from 511 to 5,650 ms (journal/disk-tier.md). Off for that cost. Set it to model drives that bear
     // few writes.
     /// Limits what each host writes to its cache on disk, averaged over the long run
-    #[arg(long, value_name = "BYTES_PER_S")]
-    write_budget: Option<ByteSize>,
+    #[arg(long, value_name = "BYTES_PER_S", value_parser = tensorkeel_core::parse_rate)]
+    write_budget: Option<u64>,
     /// Where to make the directory for disks and logs [default: the temporary directory]
     #[arg(long, value_name = "PATH")]
     dir: Option<PathBuf>,
@@ -119,7 +118,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let fitting = trace.cluster_options()?;
     let cluster_options = ClusterOptions {
         binary: Some(std::env::current_exe()?),
-        write_budget_bytes_per_s: args.write_budget.map(|rate| rate.0),
+        write_budget_bytes_per_s: args.write_budget,
         dir: args.dir,
         secure: args.secure,
         node_args: [fitting.node_args.clone(), args.node_args].concat(),

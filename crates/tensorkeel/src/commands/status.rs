@@ -64,6 +64,8 @@ struct Member {
     address: String,
     incarnation: u64,
     rack: Option<Name>,
+    silent: bool,
+    degraded: bool,
     draining: bool,
     transient: bool,
     owned_shards: usize,
@@ -88,6 +90,8 @@ impl Report {
                 address: member.address,
                 incarnation: member.id.incarnation.0,
                 rack: member.rack,
+                silent: map.silent.contains(&member.id.key),
+                degraded: map.degraded.contains(&member.id.key),
                 draining: member.draining,
                 transient: member.transient,
                 owned_shards,
@@ -158,11 +162,17 @@ impl fmt::Display for Report {
         writeln!(f)?;
 
         let row = |member: &Member| {
-            let marks = [(member.draining, " (draining)"), (member.transient, " (transient)")];
+            let marks = [
+                (member.silent, " (does not answer)"),
+                (member.degraded, " (degraded)"),
+                (member.draining, " (draining)"),
+                (member.transient, " (transient)"),
+            ];
             let marks = String::from_iter(marks.iter().filter(|it| it.0).map(|it| it.1));
             [
                 format!("{}{marks}", member.name),
                 member.host.to_string(),
+                member.rack.as_ref().map_or("-".into(), Name::to_string),
                 member.address.clone(),
                 member.owned_shards.to_string(),
                 member.backed_shards.to_string(),
@@ -171,7 +181,7 @@ impl fmt::Display for Report {
         writeln!(
             f,
             "{}",
-            table(["NODE", "HOST", "ADDRESS", "OWNS", "BACKS UP"], self.members.iter().map(row))
+            table(["NODE", "HOST", "RACK", "ADDRESS", "OWNS", "BACKS UP"], self.members.iter().map(row))
         )?;
         self.caveat.map_or(Ok(()), |caveat| writeln!(f, "\n{caveat}"))
     }

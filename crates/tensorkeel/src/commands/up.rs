@@ -35,8 +35,8 @@ pub(crate) struct Args {
     // Imitates a real link, which loopback is not. Off because it only slows the cluster. Set it to try
     // relays or rollouts. No gain was measured, only that the cap holds: journal/links-and-rates.md.
     /// Limits each node's traffic with its peers to this many bytes a second
-    #[arg(long, value_name = "SIZE")]
-    link_rate: Option<ByteSize>,
+    #[arg(long, value_name = "SIZE", value_parser = tensorkeel_core::parse_rate)]
+    link_rate: Option<u64>,
     /// How many etcd members: 1 or 3
     #[arg(long, default_value_t = 3, value_name = "COUNT")]
     metadata_members: usize,
@@ -69,7 +69,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         hosts: args.hosts,
         memory_bytes: args.memory.0,
         disk_bytes: args.disk.map_or(0, |size| size.0),
-        link_bytes_per_s: args.link_rate.map(|rate| rate.0),
+        link_bytes_per_s: args.link_rate,
         metadata_members: args.metadata_members,
         lease: args.lease,
         secure: args.secure,

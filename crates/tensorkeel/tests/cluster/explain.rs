@@ -96,3 +96,22 @@ async fn a_model_is_found_on_disks_and_in_memory_and_a_dead_holder_does_not_coun
     until_told(&cluster, 0, &args, &["1 of 2 copies count", "No answer came from host-1"]).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn status_shows_racks_and_marks_a_dead_node_until_it_is_back() -> Result<()> {
+    let cluster =
+        Fixture::with(ClusterOptions { node_args: vec!["--rack=r12".into()], ..options(3) }).await?;
+    let marks = async |wanted: &[&str]| {
+        let output =
+            Command::new(BINARY).args(["status", "--socket"]).arg(cluster.socket(0)?).output().await?;
+        let text = String::from_utf8(output.stdout)?;
+        let marked = text.lines().filter_map(|line| Some(line.split_once("(does not answer)")?.0.trim()));
+        Ok(text.matches(" r12 ").count() == 3 && Vec::from_iter(marked) == wanted)
+    };
+
+    cluster.kill(2).await?;
+    eventually("it is marked", async || marks(&["host-2"]).await).await?;
+
+    cluster.restart(2, Disk::Same).await?;
+    eventually("nobody is marked", async || marks(&[]).await).await
+}
