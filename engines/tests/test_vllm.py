@@ -59,6 +59,16 @@ def test_a_conversation_without_a_name_is_put_as_one_chain_and_resolved_from_its
     assert chain(puts[0] + puts[1], asked[0]) == asked[:26]
 
 
+@pytest.mark.parametrize("session", [None, "of a tenant"])
+def test_the_salt_names_the_tenant(site, session):
+    tokens, tenant = prompt(f"tenant {session}"), "named" if session else "keyed"
+    site.first.generate(tokens, session, cache_salt=f"tenant:{tenant}:secret")
+    site.first.forget()
+
+    assert site.second.generate(tokens, session, cache_salt=f"tenant:{tenant}:secret").cached_tokens == WHOLE
+    assert {it["tenant"]: it["memory_bytes"] for it in site.client.tenants()}[tenant] > 0
+
+
 @pytest.mark.parametrize("session", [None, "salted"])
 def test_different_salts_share_nothing(site, session):
     tokens = prompt(f"salted {session}")

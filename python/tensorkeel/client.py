@@ -21,7 +21,14 @@ class Client(ClientHandle):
     """
 
     def cache(
-        self, namespace: str, *, rank: int = 0, ranks: int = 1, engine: str = "", any_ranks: bool = False
+        self,
+        namespace: str,
+        *,
+        rank: int = 0,
+        ranks: int = 1,
+        engine: str = "",
+        any_ranks: bool = False,
+        tenant: str | None = None,
     ) -> Cache:
         """The caches of one namespace, which should name model, weight version, dtype and layout.
 
@@ -32,8 +39,10 @@ class Client(ClientHandle):
         To write, ranks in several processes must give one ``engine`` name, which no other engine on this host
         has. So must engines that share a host and a namespace. Blocks of another number of ranks are missed,
         unless both sides give ``any_ranks``, which is for blocks laid out by KV head.
+
+        A ``tenant`` shares no session and no block with another, or with calls that name none.
         """
-        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks))
+        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks, tenant))
 
     def weights(
         self,
@@ -123,6 +132,10 @@ class Client(ClientHandle):
     def namespaces(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """Every namespace that holds memory or has a quota."""
         return self._native.namespaces(timeout).wait()
+
+    def tenants(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
+        """What each tenant uses, and its rules."""
+        return self._native.tenants(timeout).wait()
 
     def drain(self, node: str, *, undo: bool = False, timeout: float | None = None) -> None:
         """Has ``node`` begin to hand over all that it holds. `remains` tells how far it is.

@@ -79,3 +79,16 @@ def test_a_policy_in_python_sees_the_load_and_moves_a_session(small_cluster: tk.
 def test_a_quota_out_of_range_is_a_value_error(lone_node: tk.LocalCluster, quota: int) -> None:
     with pytest.raises(ValueError, match="a quota"):
         lone_node.connect().cache("model").set_quota(quota)
+
+
+def test_tenants_share_nothing_and_are_counted_apart(client: tk.Client, namespace: str) -> None:
+    acme, other = (client.cache(namespace, tenant=name) for name in ("acme", "other"))
+    keys, buffers = fresh(2, KIB)
+    acme.put(keys, buffers)
+
+    assert [it.prefix_len(keys) for it in (acme, other, client.cache(namespace))] == [2, 0, 0]
+    [listed] = client.tenants()
+    assert listed["tenant"] == "acme"
+    assert listed["memory_bytes"] >= 2 * KIB
+    with pytest.raises(ValueError, match="tenant's name"):
+        client.cache(namespace, tenant="a/b")

@@ -15,7 +15,7 @@ use tensorkeel_core::weights::{
 };
 use tensorkeel_core::{
     ConfigId, DriveGroup, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols,
-    ShardConfig, ShardId, Slot, Token,
+    ShardConfig, ShardId, Slot, Tenant, TenantRules, Token,
 };
 use tensorkeel_stored::{Unreadable, catalog as stored};
 
@@ -162,23 +162,43 @@ impl Record for DriveGroup {
 
 impl Record for Rules {
     type Head = stored::Rules;
-    type Tail = ();
+    type Tail = stored::RulesTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { version, disabled, quotas } = self;
+        let Self { version, disabled, quotas, tenants } = self;
         let head = stored::Rules {
             version: *version,
             disabled: disabled.iter().map(Name::to_string).collect(),
             quotas: quotas.iter().map(|(namespace, bytes)| (namespace.to_string(), *bytes)).collect(),
         };
-        (head, ())
+        let store = |(tenant, rules): (&Tenant, &TenantRules)| {
+            let TenantRules { memory_quota_bytes, disk_quota_bytes, retention, erasures, is_erasing } =
+                *rules;
+            let (tenant, retention_s) = (tenant.to_string(), retention.map(|it| it.as_secs()));
+            stored::TenantRules {
+                tenant,
+                memory_quota_bytes,
+                disk_quota_bytes,
+                retention_s,
+                erasures,
+                is_erasing,
+            }
+        };
+        (head, stored::RulesTail { tenants: tenants.iter().map(store).collect() })
     }
 
-    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+    fn load(head: Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
+        let load = |it: &stored::TenantRules| {
+            let stored::TenantRules { memory_quota_bytes, disk_quota_bytes, erasures, is_erasing, .. } = *it;
+            let retention = it.retention_s.map(std::time::Duration::from_secs);
+            let rules = TenantRules { memory_quota_bytes, disk_quota_bytes, retention, erasures, is_erasing };
+            Ok((Tenant::new(&it.tenant)?, rules))
+        };
         Ok(Self {
             version: head.version,
             disabled: valid(head.disabled.iter().map(|it| Name::new(it)).collect())?,
             quotas: valid(head.quotas.iter().map(|(it, bytes)| Ok((Namespace::new(it)?, *bytes))).collect())?,
+            tenants: valid(tail.tenants.iter().map(load).collect())?,
         })
     }
 }

@@ -38,6 +38,7 @@ mod search;
 mod session;
 mod shedding;
 mod stream;
+mod tenants;
 mod tensors;
 mod turn;
 mod watch;
@@ -56,12 +57,14 @@ pub use safetensors::Dtype;
 pub use session::{Committed, Position, Provisional, Session};
 pub use stream::Stream;
 pub use tensorkeel_core::engine::{
-    ClusterMap, FetchLimit, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout,
-    SessionInfo, Tier, TurnCost, TurnCosts,
+    ClusterMap, Erasure, FetchLimit, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention,
+    Rollout, SessionInfo, TenantInfo, Tier, TurnCost, TurnCosts,
 };
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::weights::publish::Writer;
-pub use tensorkeel_core::{Error, Key, KeyList, KeyListBuilder, Name, Namespace, Result, Version};
+pub use tensorkeel_core::{
+    Error, Key, KeyList, KeyListBuilder, Name, Namespace, Result, Tenant, TenantRules, Version,
+};
 pub use tensors::Tensor;
 pub use turn::{Prompt, Turn, TurnStream};
 pub use watch::Watch;

@@ -20,6 +20,7 @@ pub mod policy;
 mod rate;
 mod shard;
 mod stored;
+mod tenant;
 pub mod weights;
 
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
@@ -34,6 +35,7 @@ pub use name::{Name, Namespace, SessionId};
 pub use negotiation::{Protocol, Protocols, Since};
 pub use rate::parse_rate;
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
+pub use tenant::{Tenant, TenantRules};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.
 pub const PROTOCOL_VERSION: u16 = 10;

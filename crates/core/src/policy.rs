@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Namespace, SessionId, ShardId, Slot};
+use crate::{Name, Namespace, SessionId, ShardId, Slot, Tenant, TenantRules};
 
 /// The cluster's load, as of each node's last report. Rates are averages over the last few seconds.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -134,6 +134,8 @@ pub struct Rules {
     pub disabled: BTreeSet<Name>,
     /// How many bytes a namespace may hold on each node.
     pub quotas: BTreeMap<Namespace, u64>,
+    /// The tenants that have any.
+    pub tenants: BTreeMap<Tenant, TenantRules>,
 }
 
 impl NodeLoad {

@@ -84,6 +84,7 @@ impl Dispatcher {
         if begins_copy {
             self.steering.drain.admit()?;
         }
+        let _write = self.steering.tenants.admit(&request)?;
         let response = self.route(engine, request, deadline).await?;
         if may_lose_blocks() { Err(Error::Unconfirmed(STOPPING.into())) } else { Ok(response) }
     }

@@ -100,7 +100,8 @@ impl Exchange {
     ) -> Vec<ProcessingResponse> {
         let mut request = self.request.take().unwrap_or_default();
         request.read_body(body);
-        let picked = self.service.picker.pick(&request, &self.service.homes.caches()).await;
+        let picked =
+            self.service.picker.pick(&request, &self.service.homes.caches(request.tenant.as_deref())).await;
         if picked.is_empty() || request.is_hint {
             let (code, text) = if picked.is_empty() { (503, "no endpoint is eligible\n") } else { (202, "") };
             let (status, body) = (Some(HttpStatus { code }), text.into());

@@ -1,7 +1,7 @@
 //! Follows the namespaces that have sessions, and which nodes are being drained. While it is down, nobody waits for it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::OnceLock;
@@ -41,8 +41,10 @@ impl Homes {
     }
 
     /// Where sessions are looked up now.
-    pub(crate) fn caches(&self) -> Vec<Cache> {
-        if self.is_up.load(Relaxed) { self.caches.lock().clone() } else { Vec::new() }
+    pub(crate) fn caches(&self, tenant: Option<&str>) -> Vec<Cache> {
+        let caches = if self.is_up.load(Relaxed) { self.caches.lock().clone() } else { Vec::new() };
+        let Some(tenant) = tenant else { return caches };
+        caches.iter().flat_map(|cache| cache.for_tenant(tenant)).collect()
     }
 
     /// It never ends.
@@ -93,14 +95,14 @@ impl Homes {
     async fn follow_namespaces(&self) -> io::Result<()> {
         loop {
             if let Some(client) = self.client.get()
-                && let Ok(mut all) = client.with_timeout(LISTING_INTERVAL).namespaces().await
+                && let Ok(all) = client.with_timeout(LISTING_INTERVAL).namespaces().await
             {
-                all.retain(|info| self.pattern.matches(info.namespace.0.as_str()));
-                all.sort_by_key(|info| Reverse(info.bytes));
-                self.adopt(
-                    client,
-                    all.iter().take(MAX_NAMESPACES).map(|it| it.namespace.0.as_str()).collect(),
-                );
+                let mut sizes = BTreeMap::<_, u64>::new();
+                all.iter()
+                    .for_each(|it| *sizes.entry(it.namespace.without_tenant()).or_default() += it.bytes);
+                let mut names = Vec::from_iter(sizes.keys().copied().filter(|it| self.pattern.matches(it)));
+                names.sort_by_key(|name| Reverse(sizes[name]));
+                self.adopt(client, names.into_iter().take(MAX_NAMESPACES).collect());
             }
             let has_none = self.caches.lock().is_empty();
             sleep(if has_none { FIRST_LISTING_INTERVAL } else { LISTING_INTERVAL }).await;

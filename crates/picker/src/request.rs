@@ -15,6 +15,8 @@ const STEP_DIVISOR: usize = 8;
 pub struct Request {
     /// The name of its session.
     pub session: Option<String>,
+    /// The name of its tenant.
+    pub tenant: Option<String>,
     /// The length and the hash of some prefixes of its prompt, the shortest first. They are of text, not tokens.
     pub prefixes: Vec<(usize, u64)>,
     /// The gateway allows only these engines.
@@ -43,6 +45,7 @@ impl Request {
         self.session = body.session_id.filter(|session| !session.is_empty()).or(self.session.take());
         let [model, salt, tools, prompt] = [body.model, body.cache_salt, body.tools, body.prompt]
             .map(|field| field.map_or(&[][..], |field| field.get().as_bytes()));
+        self.tenant = serde_json::from_slice::<String>(salt).ok().and_then(|salt| tenant_in(&salt));
         let mut hash = [model, salt].into_iter().fold(0, XxHash3_64::oneshot_with_seed);
         let (text, mut start) = ([tools, prompt].concat(), 0);
         for end in Self::prefix_lengths(text.len()) {
@@ -58,6 +61,11 @@ impl Request {
     }
 }
 
+/// As the adapters read it: `tenant:NAME`, perhaps with a colon and a secret after that.
+fn tenant_in(salt: &str) -> Option<String> {
+    salt.strip_prefix("tenant:")?.split(':').next().map(Into::into)
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
@@ -68,6 +76,15 @@ mod tests {
         let mut request = Request { session: Some("header".into()), ..Request::default() };
         request.read_body(body.to_string().as_bytes());
         request
+    }
+
+    #[test]
+    fn the_salt_names_the_tenant() {
+        let tenant = |salt: &str| read(&json!({"cache_salt": salt})).tenant;
+        assert_eq!(
+            ["tenant:a", "tenant:a:secret", "a"].map(tenant),
+            [Some("a".into()), Some("a".into()), None]
+        );
     }
 
     #[test]

@@ -50,10 +50,13 @@ impl Client {
         ranks: Count,
         engine: &str,
         any_ranks: bool,
+        tenant: Option<&str>,
     ) -> PyResult<Cache> {
-        let cache =
-            self.0.get()?.cache(namespace).and_then(|cache| cache.for_rank_of(engine, rank.0, ranks.0));
-        let cache = cache.or_raise()?;
+        let mut cache = self.0.get()?.cache(namespace).or_raise()?;
+        if let Some(tenant) = tenant {
+            cache = cache.for_tenant(tenant).or_raise()?;
+        }
+        let cache = cache.for_rank_of(engine, rank.0, ranks.0).or_raise()?;
         Ok(Cache(Local::new(if any_ranks { cache.for_any_ranks() } else { cache })))
     }
 

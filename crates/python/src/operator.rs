@@ -30,6 +30,11 @@ impl Client {
         Ok(Call::new(async move { client.namespaces().await.map(Json) }))
     }
 
+    fn tenants(&self, timeout: Timeout) -> PyResult<Call> {
+        let client = self.within(timeout)?;
+        Ok(Call::new(async move { client.tenants().await.map(Json) }))
+    }
+
     fn set_draining(&self, node: String, draining: bool, timeout: Timeout) -> PyResult<Call> {
         let client = self.within(timeout)?;
         Ok(Call::done(async move { client.set_draining(&node, draining).await }))

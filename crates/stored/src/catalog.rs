@@ -181,6 +181,37 @@ pub struct DriveGroup {
     pub previous: Vec<u64>,
 }
 
+/// The tail of the [`Rules`].
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct RulesTail {
+    /// The tenants that have any.
+    #[prost(message, repeated, tag = "1")]
+    pub tenants: Vec<TenantRules>,
+}
+
+/// What operators have laid down for one tenant.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct TenantRules {
+    /// Its name.
+    #[prost(string, tag = "1")]
+    pub tenant: String,
+    /// For all nodes together.
+    #[prost(uint64, optional, tag = "2")]
+    pub memory_quota_bytes: Option<u64>,
+    /// For all drives together.
+    #[prost(uint64, optional, tag = "3")]
+    pub disk_quota_bytes: Option<u64>,
+    /// For how long its records may lie idle.
+    #[prost(uint64, optional, tag = "4")]
+    pub retention_s: Option<u64>,
+    /// How many erasures have begun.
+    #[prost(uint64, tag = "5")]
+    pub erasures: u64,
+    /// The last has not ended.
+    #[prost(bool, tag = "6")]
+    pub is_erasing: bool,
+}
+
 /// The tail of the record that founds a cluster.
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct FoundingTail {

@@ -22,6 +22,8 @@ const EXAMPLES: &[&str] = &[
     "sessions pin system-prompt",
     "move agent-7 --to gpu-3",
     "namespaces quota smol@2/bf16/tp0 100GB",
+    "sessions free agent-7 --tenant acme",
+    "tenants erase acme",
     "drain gpu-17",
     "drain gpu-17 --evict",
     "drain gpu-17 --undo",

@@ -72,6 +72,8 @@ enum Command {
     Move(commands::move_session::Args),
     /// Lists namespaces, sets their quotas and drops them
     Namespaces(commands::namespaces::Args),
+    /// Shows what tenants use, limits that, and erases them
+    Tenants(commands::tenants::Args),
     /// Empties hosts or a rack, so that stopping them costs no miss
     Drain(commands::drain::Args),
     /// Restarts all nodes, or those that are named, a rack at a time
@@ -115,6 +117,7 @@ fn main() -> ExitCode {
         Command::Sessions(args) => block_on(commands::sessions::run(args, output)),
         Command::Move(args) => block_on(commands::move_session::run(args, output)),
         Command::Namespaces(args) => block_on(commands::namespaces::run(args, output)),
+        Command::Tenants(args) => block_on(commands::tenants::run(args, output)),
         Command::Drain(args) => block_on(commands::drain::run(args, output)),
         Command::Restart(args) => block_on(commands::restart::run(args, output)),
         Command::Policy(args) => block_on(commands::policy::run(args, output)),

@@ -83,19 +83,29 @@ pub(crate) struct SessionTarget {
     /// Its namespace [default: the only one that has a session of that name]
     #[arg(long, short)]
     namespace: Option<String>,
+    /// Its tenant
+    #[arg(long)]
+    tenant: Option<String>,
 }
 
 impl SessionTarget {
     pub(crate) async fn cache(&self, client: &Client) -> anyhow::Result<Cache> {
         if let Some(namespace) = &self.namespace {
-            return Ok(client.cache(namespace)?);
+            let cache = client.cache(namespace)?;
+            return Ok(self.tenant.as_ref().map_or(Ok(cache.clone()), |tenant| cache.for_tenant(tenant))?);
         }
         let mut sessions = client.sessions().await?;
         sessions.retain(|info| info.session.name.as_str() == self.session);
+        sessions.retain(|info| {
+            self.tenant.is_none() || info.session.namespace.tenant() == self.tenant.as_deref()
+        });
         match &sessions[..] {
             [only] => Ok(client.cache(only.session.namespace.0.as_str())?),
             [] => bail!("no session is called {}; see `tensorkeel sessions`", self.session),
-            _ => bail!("several namespaces have a session called {}: give --namespace", self.session),
+            _ => bail!(
+                "several namespaces have a session called {}: give --namespace or --tenant",
+                self.session
+            ),
         }
     }
 }

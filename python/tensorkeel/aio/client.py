@@ -18,10 +18,17 @@ class Client(ClientHandle):
     """See `tensorkeel.Client`."""
 
     def cache(
-        self, namespace: str, *, rank: int = 0, ranks: int = 1, engine: str = "", any_ranks: bool = False
+        self,
+        namespace: str,
+        *,
+        rank: int = 0,
+        ranks: int = 1,
+        engine: str = "",
+        any_ranks: bool = False,
+        tenant: str | None = None,
     ) -> Cache:
         """See `tensorkeel.Client.cache`."""
-        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks))
+        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks, tenant))
 
     async def weights(
         self,
@@ -87,6 +94,10 @@ class Client(ClientHandle):
     async def namespaces(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """See `tensorkeel.Client.namespaces`."""
         return await complete(self._native.namespaces(timeout))
+
+    async def tenants(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
+        """See `tensorkeel.Client.tenants`."""
+        return await complete(self._native.tenants(timeout))
 
     async def drain(self, node: str, *, undo: bool = False, timeout: float | None = None) -> None:
         """See `tensorkeel.Client.drain`."""

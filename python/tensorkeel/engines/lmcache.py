@@ -22,7 +22,7 @@ from lmcache.v1.distributed.l2_adapters.base import L2AdapterInterface
 from lmcache.v1.platform import create_event_notifier
 
 import tensorkeel as tk
-from tensorkeel.engines import identity
+from tensorkeel.engines import identity, tenants
 from tensorkeel.engines.layer import Layer
 
 PART_BYTES = 32 << 20
@@ -191,10 +191,12 @@ class TensorkeelAdapter(L2AdapterInterface):
     def _by_namespace(self, keys: list[Any]) -> dict[str, list[Any]]:
         groups = defaultdict(list)
         for key in dict.fromkeys(keys):
-            groups[key.model_name, key.kv_rank, key.object_group_id].append(key)
+            groups[key.model_name, key.kv_rank, key.object_group_id, tenants.in_salt(key.cache_salt)].append(
+                key
+            )
         return {
-            namespace: members
-            for source, members in groups.items()
+            tenants.namespace_of(tenant, namespace): members
+            for (*source, tenant), members in groups.items()
             if (namespace := self._namespace(*source))
         }
 

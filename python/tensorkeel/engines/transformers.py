@@ -21,7 +21,7 @@ from transformers.cache_utils import (
 )
 
 import tensorkeel as tk
-from tensorkeel.engines import identity
+from tensorkeel.engines import identity, tenants
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
@@ -107,14 +107,16 @@ class Sessions:
             layout=layout | identity.present(code=_foreign_code(model)),
         )
 
-    def restore(self, session: str | None, tokens: Sequence[int]) -> "Turn":
+    def restore(self, session: str | None, tokens: Sequence[int], *, tenant: str | None = None) -> "Turn":
         """Begins a turn whose whole prompt is ``tokens``, with as much of its cache as can be had.
 
         Without a ``session``, its blocks are shared by their keys alone. With a hybrid model, this also
         computes the prompt up to the end of its last whole block, to take a checkpoint there.
         A prompt whose tokens do not decide its cache, such as one with a picture, is not restored or saved.
         """
-        return Turn(self, session, tokens)
+        if tenant is not None and tenants.in_salt(f"tenant:{tenant}") != tenant:
+            raise ValueError(f"no tenant can be called {tenant!r}")
+        return Turn(self, session, tokens, tenant)
 
     def rows(self, blocks: int) -> torch.Tensor:
         """Memory for so many blocks, on the model's first device."""
@@ -131,14 +133,18 @@ class Sessions:
 class Turn:
     """Pass ``cache`` to ``generate`` as ``past_key_values``, then call `save`."""
 
-    def __init__(self, sessions: Sessions, session: str | None, tokens: Sequence[int]) -> None:
+    def __init__(
+        self, sessions: Sessions, session: str | None, tokens: Sequence[int], tenant: str | None = None
+    ) -> None:
         self._sessions = sessions
         self._is_shared = sessions.rules.may_share(tokens)
         if self._is_shared:
             sessions.rules.forget_pictures()
         else:
             session, tokens = None, []
-        self._context = Context(sessions.layer, sessions.namespace, sum(sessions.sizes), session)
+        self._context = Context(
+            sessions.layer, tenants.namespace_of(tenant, sessions.namespace), sum(sessions.sizes), session
+        )
         # The last token is always computed, for its logits.
         self._keys = _keys(tokens[:-1], sessions.block_tokens)
         self.cache = DynamicCache(config=sessions.model.config)

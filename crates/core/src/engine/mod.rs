@@ -32,7 +32,8 @@ pub use inspect::{InspectRequest, InspectResponse};
 pub use keys::{Attachment, KeyRequest, LongSearch, Put, Query};
 pub use models::ModelsRequest;
 pub use operator::{
-    NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
+    Erasure, NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, TenantInfo,
+    Unlisted,
 };
 pub use part::{
     Destination, EngineId, JointRequest, JointWrite, MAX_RANKS, Opening, Part, RankGroup, Search,
@@ -185,6 +186,7 @@ impl Request {
                         | OperatorRequest::Sessions(_)
                         | OperatorRequest::MoreSessions(..)
                         | OperatorRequest::Namespaces
+                        | OperatorRequest::Tenants
                         | OperatorRequest::Remains(_)
                 )
         )

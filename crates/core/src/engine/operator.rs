@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
-use crate::{KeyId, Name, Namespace, SessionId, Slot, Stamp};
+use crate::{KeyId, Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRules};
 
 /// What an operator can ask.
 ///
@@ -33,6 +33,10 @@ pub enum OperatorRequest {
     MoreSessions(Option<Namespace>, Unlisted),
     /// Lets a draining node make others evict from their drives, until it restarts or its drain is undone.
     AcceptEvictions(Name),
+    /// Answers every tenant that holds anything or has rules.
+    Tenants,
+    /// Refuses a tenant's calls until all that it has is freed.
+    Erase(Tenant),
 }
 
 /// The answer to an [`OperatorRequest`].
@@ -56,6 +60,10 @@ pub enum OperatorResponse {
     Listed(Vec<(SessionInfo, Stamp)>, bool),
     /// The chains that have inherited, from their owner. Each has its incarnation, and a digest of the chain that it branched from.
     Heirs(Vec<(KeyId, Stamp, u64)>),
+    /// Tenants, by their names.
+    Tenants(Vec<TenantInfo>),
+    /// A tenant has been erased.
+    Erased(Erasure),
 }
 
 /// Sessions that a listing has yet to give. It means the same to every node, however the shards change.
@@ -110,6 +118,35 @@ pub struct NamespaceInfo {
     pub most_bytes: u64,
     /// What it may hold on each.
     pub quota_bytes: Option<u64>,
+}
+
+/// What one tenant holds on the nodes that answered.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantInfo {
+    /// The tenant.
+    pub tenant: Tenant,
+    /// In memory, spare copies included.
+    pub memory_bytes: u64,
+    /// On the drives, parity included.
+    pub disk_bytes: u64,
+    /// What has been laid down for it.
+    pub rules: TenantRules,
+}
+
+impl TenantInfo {
+    /// For a tenant that has nothing.
+    pub fn new(tenant: Tenant) -> Self {
+        Self { tenant, memory_bytes: 0, disk_bytes: 0, rules: TenantRules::default() }
+    }
+}
+
+/// What came of erasing a tenant.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasure {
+    /// How many sessions it had.
+    pub freed_sessions: u64,
+    /// The members that did not answer. They erase when they return.
+    pub unreachable: Vec<Name>,
 }
 
 /// What would be lost, or need a takeover, if a node were stopped now.

@@ -88,6 +88,15 @@ impl Sessions {
         self.farewells.tell_all(Some(namespace.clone()), halfway_to(deadline)).await
     }
 
+    /// Has the directory asked about each copy in the namespaces that `scope` contains. Returns whether there is any.
+    pub(crate) async fn doubt_within(self: &Rc<Self>, scope: &Namespace) -> bool {
+        let mut copies = Vec::new();
+        walk(&self.holdings.copies, |id, _| copies.extend(scope.contains(&id.namespace).then(|| id.clone())))
+            .await;
+        self.doubt(&copies);
+        !copies.is_empty()
+    }
+
     async fn let_go(self: Rc<Self>, farewell: Farewell, deadline: Instant) -> Result<()> {
         let Some(namespace) = farewell else { return Ok(()) };
         self.recheck_chains(&namespace, deadline).await

@@ -13,6 +13,7 @@ mod policies;
 mod rules;
 mod shutdown;
 mod survey;
+mod tenants;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -31,6 +32,7 @@ use self::policies::WEIGHTS;
 pub(crate) use self::rules::Rulebook;
 pub(crate) use self::shutdown::Shutdown;
 use self::survey::Survey;
+use self::tenants::Tenants;
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -49,6 +51,7 @@ pub(crate) struct Steering {
     pub(crate) policies: Rc<Policies>,
     pub(crate) operator: Rc<Operator>,
     pub(crate) drain: Rc<Drain>,
+    pub(crate) tenants: Rc<Tenants>,
 }
 
 /// The parts that are steered.
@@ -100,6 +103,15 @@ impl Steering {
             orders.clone(),
             survey,
         );
+        let tenants = Tenants {
+            calls: Calls::new(links.clone(), Channel::Tenants),
+            directory: directory.clone(),
+            sessions: sessions.clone(),
+            store: store.clone(),
+            rules: rules.clone(),
+            writes: RefCell::default(),
+        }
+        .start();
         let operator = Operator {
             calls: Calls::new(links.clone(), Channel::Operator),
             catalog: catalog.clone(),
@@ -108,6 +120,7 @@ impl Steering {
             sessions: sessions.clone(),
             rules: rules.clone(),
             drain: drain.clone(),
+            tenants: tenants.clone(),
         }
         .start();
         Collector::start(
@@ -124,6 +137,6 @@ impl Steering {
             allowed.until_allowed(WEIGHTS).await;
             restore.await;
         });
-        Self { rules, gauges, policies, operator, drain }
+        Self { rules, gauges, policies, operator, drain, tenants }
     }
 }

@@ -25,6 +25,7 @@ use crate::peer_calls::Calls;
 use crate::sessions::Sessions;
 use crate::steering::drain::Drain;
 use crate::steering::rules::Rulebook;
+use crate::steering::tenants::Tenants;
 
 const AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -46,6 +47,7 @@ pub(crate) struct Operator {
     pub(crate) sessions: Rc<Sessions>,
     pub(crate) rules: Rc<Rulebook>,
     pub(crate) drain: Rc<Drain>,
+    pub(crate) tenants: Rc<Tenants>,
 }
 
 /// What one node can answer for itself.
@@ -100,6 +102,16 @@ impl Operator {
             OperatorRequest::Drop(pin) => {
                 let prepared: Rc<(Namespace, Listed)> = engine.pinned(pin)?;
                 self.drop(&prepared.0, &prepared.1, deadline).await.map(OperatorResponse::Freed)
+            }
+            OperatorRequest::Tenants => self.tenants.list(deadline).await.map(OperatorResponse::Tenants),
+            OperatorRequest::Erase(tenant) => {
+                let free_listed = async || match self.list(Some(tenant.root()), deadline).await? {
+                    listed if listed.is_empty() => Ok(None),
+                    listed => self.drop(tenant.root(), &listed, deadline).await.map(Some),
+                };
+                Box::pin(self.tenants.erase(&tenant, free_listed, deadline))
+                    .await
+                    .map(OperatorResponse::Erased)
             }
             OperatorRequest::Drain(name, draining) => {
                 match self.catalog.set_draining(&name, draining).await {
@@ -271,7 +283,7 @@ impl Operator {
         let (state, owner) =
             state.zip(owner).ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
         let sessions = state.sessions_after(wanted.after.clone()).filter(|(id, _)| {
-            namespace.is_none_or(|it| id.namespace == *it)
+            namespace.is_none_or(|it| it.contains(&id.namespace))
                 && (wanted.first..=wanted.last).contains(&id.slot())
         });
         let infos = sessions.map(|(id, session)| {
@@ -300,7 +312,7 @@ impl Operator {
         let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
         let state = directory.state_at(config.shard.0).filter(|_| is_current);
         let state = state.ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
-        let chains = state.sessions().filter(|(id, _)| id.namespace == *namespace);
+        let chains = state.sessions().filter(|(id, _)| namespace.contains(&id.namespace));
         let heirs = chains.filter_map(|(id, it)| Some((id.as_chain()?, it.incarnation, it.origin?.get())));
         Ok(OperatorResponse::Heirs(heirs.collect()))
     }

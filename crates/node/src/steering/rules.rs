@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::{Error, Result};
+use tensorkeel_core::{Error, Result, Tenant, TenantRules};
 use tokio::sync::watch;
 
 use super::migration::MEMORY;
@@ -38,6 +38,14 @@ impl Rulebook {
         self.rules.borrow().clone().unwrap_or_default()
     }
 
+    pub(crate) fn of_tenant(&self, tenant: &Tenant) -> TenantRules {
+        self.rules.borrow().as_ref().and_then(|rules| rules.tenants.get(tenant).copied()).unwrap_or_default()
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Rules>> {
+        self.rules.subscribe()
+    }
+
     pub(crate) fn allows(&self, policy: &str) -> bool {
         allows(&self.rules.borrow(), policy)
     }
@@ -53,6 +61,19 @@ impl Rulebook {
             self.catalog.change_rules(change).await.map_err(|error| Error::Unconfirmed(error.to_string()))?;
         self.update(Some(rules.clone()));
         Ok(rules)
+    }
+
+    /// As [`Self::change`], for one tenant's rules.
+    pub(crate) async fn change_tenant(
+        &self,
+        tenant: &Tenant,
+        change: impl Fn(&mut TenantRules),
+    ) -> Result<Rules> {
+        self.change(|rules| {
+            change(rules.tenants.entry(tenant.clone()).or_default());
+            rules.tenants.retain(|_, rules| *rules != TenantRules::default());
+        })
+        .await
     }
 }
 

@@ -28,6 +28,7 @@ mod scale;
 mod seats;
 mod simulator;
 mod states;
+mod tenants;
 mod training;
 mod turnover;
 mod upcoming;

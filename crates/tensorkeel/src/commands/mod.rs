@@ -22,4 +22,5 @@ pub(crate) mod restart;
 pub(crate) mod rollout;
 pub(crate) mod sessions;
 pub(crate) mod status;
+pub(crate) mod tenants;
 pub(crate) mod up;

@@ -1,4 +1,4 @@
-//! `tensorkeel sessions`: lists the cluster's sessions, and says for how long one is kept.
+//! `tensorkeel sessions`: lists the cluster's sessions, says for how long one is kept, and frees it.
 
 use std::fmt;
 use std::time::Duration;
@@ -32,6 +32,8 @@ enum Command {
     Pin(SessionTarget),
     /// Makes a session evictable again, with no lifetime
     Unpin(SessionTarget),
+    /// Frees a session now, pinned or not, with what was put for it alone
+    Free(SessionTarget),
     /// Frees a session once it has been idle for some time. This unpins it, so it may be evicted sooner
     Expire {
         #[command(flatten)]
@@ -45,6 +47,11 @@ enum Command {
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
     let mut report = match (args.command, args.namespace) {
+        (Some(Command::Free(target)), _) => {
+            target.cache(&client).await?.free(&target.session).await?;
+            output.print(&Freed { freed: target.session });
+            return Ok(());
+        }
         (Some(Command::Pin(session)), _) => retain(&client, &session, Retention::Pinned).await?,
         (Some(Command::Unpin(session)), _) => retain(&client, &session, Retention::Evictable).await?,
         (Some(Command::Expire { session, after }), _) => {
@@ -85,6 +92,17 @@ async fn retain(client: &Client, target: &SessionTarget, retention: Retention) -
         _ => None,
     };
     Ok(Report { sessions: find().await?, caveat })
+}
+
+#[derive(Serialize)]
+struct Freed {
+    freed: String,
+}
+
+impl fmt::Display for Freed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Freed {:?}.", self.freed)
+    }
 }
 
 #[derive(Serialize)]

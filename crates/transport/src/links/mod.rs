@@ -139,6 +139,8 @@ pub enum Channel {
     Expiry,
     /// Complaints about a slow host, and the probes that examine it.
     Health,
+    /// What tenants hold, and their erasure.
+    Tenants,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

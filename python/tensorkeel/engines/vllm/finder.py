@@ -7,6 +7,7 @@ from threading import Event
 from typing import NamedTuple
 
 import tensorkeel as tk
+from tensorkeel.engines import tenants
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
@@ -40,10 +41,11 @@ class Finder:
         self._layer.leave(self._namespace)
         return Finder(self._layer, namespace, self._groups, self._block_bytes)
 
-    def context(self, session: str | None, writes: bool) -> Context:
+    def context(self, order: Find, writes: bool) -> Context:
         """For one request."""
         block_bytes = self._block_bytes[self._groups.full]
-        return Context(self._layer, self._namespace, block_bytes, session, writes=writes)
+        namespace = tenants.namespace_of(order.tenant, self._namespace)
+        return Context(self._layer, namespace, block_bytes, order.session, writes=writes)
 
     def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
@@ -85,7 +87,7 @@ class Finder:
 
     def _await_prefill(self, order: Find, ended: Event) -> list[tk.Block]:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""
-        reader, keys = self.context(order.session, writes=False), order.keys[: order.usable]
+        reader, keys = self.context(order, writes=False), order.keys[: order.usable]
         blocks: list[tk.Block] = []
         deadline = time.monotonic() + self._layer.timeout
         while keys and self._layer.arena is not None:

@@ -14,7 +14,7 @@ from typing import Any
 
 import torch
 
-from tensorkeel.engines import identity
+from tensorkeel.engines import identity, tenants
 from tensorkeel.engines.vllm import embeddings
 
 _LMCACHES = "lmcache.integration.vllm.lmcache_mp_connector"
@@ -73,7 +73,9 @@ def _complete(module: Any) -> None:
             inputs += [[one.identifier, one.mm_position.offset] for one in request.mm_features]
         if (lora := request.lora_request) or resets or inputs:
             adapter = lora and [lora.adapter_id, lora.name, lora.path]
-            self.cache_salt = identity.digest([engine, resets, adapter, inputs, request.cache_salt])
+            salt = identity.digest([engine, resets, adapter, inputs, request.cache_salt])
+            tenant = tenants.in_salt(request.cache_salt)
+            self.cache_salt = f"tenant:{tenant}:{salt}" if tenant else salt
 
     def leave_shared_cache(self: Any) -> None:
         nonlocal resets

@@ -31,6 +31,7 @@ class Find(NamedTuple):
     """Whether the prompt has a picture or a sound."""
     lora: tuple[str, str] | None = None
     """The name and the path of its adapter."""
+    tenant: str | None = None
 
 
 class Load(NamedTuple):

@@ -12,6 +12,7 @@ from itertools import count
 from typing import Any
 from weakref import WeakSet
 
+from tensorkeel.engines import tenants
 from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
@@ -226,8 +227,9 @@ class Scheduler:
         session, keys = request.session_id or None, list(request.block_hashes)
         lora = request.lora_request and loras.name_of(request.lora_request)
         has_media = bool(request.mm_features)
+        tenant = tenants.in_salt(request.cache_salt)
         self._orders.finds.append(
-            Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora)
+            Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora, tenant)
         )
 
     def _end(self, request_id: str) -> None:

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 import tensorkeel as tk
+from tensorkeel.engines import tenants
 from tensorkeel.engines.layer import Layer
 
 # Of 2 MiB each, these are 512 GiB of blocks. Older ones are looked up again.
@@ -59,7 +60,9 @@ class Tokens:
 
     def begin(self, request: Any) -> None:
         """The request is about to run."""
-        self._running[request.request_id] = request
+        # Records of a tenant would outlast its erasure, and its blocks are not announced.
+        if tenants.in_salt(request.cache_salt) is None:
+            self._running[request.request_id] = request
 
     def end(self, request: Any) -> None:
         """The request is over."""

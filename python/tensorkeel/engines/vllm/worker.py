@@ -81,7 +81,7 @@ class Worker:
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
-            stay = _Stay(self._finder, self._finder.context(find.session, self._writes))
+            stay = _Stay(self._finder, self._finder.context(find, self._writes))
             # Nothing of an adapter may be saved before its digest is known.
             stay.is_shared = not find.lora
             self._stays[find.ticket] = stay

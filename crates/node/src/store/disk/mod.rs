@@ -368,6 +368,16 @@ impl Disks {
         self.locator.find(chunks, Goal::Whole, Scope::Patient).await.locations
     }
 
+    /// Every namespace that has fragments here, with their size.
+    pub(crate) fn namespaces(&self) -> Vec<(Namespace, u64)> {
+        self.holder.look(|inventory| inventory.namespaces().cloned().collect())
+    }
+
+    /// Erases the fragments of the namespaces that `scope` contains, without waiting for the marks.
+    pub(crate) fn erase_within(&self, scope: &Namespace) {
+        self.holder.change(|inventory| inventory.clear_within(scope));
+    }
+
     /// Each is a share of memory, and allows the same share of the drives.
     pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
         let share =

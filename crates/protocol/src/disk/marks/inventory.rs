@@ -330,7 +330,12 @@ impl Inventory {
 
     /// The size of the fragments of `namespace`.
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
-        self.namespaces.iter().find(|(it, _)| it == namespace).map_or(0, |(_, bytes)| *bytes)
+        self.namespaces().filter(|(it, _)| namespace.contains(it)).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Every namespace that has fragments, with their size.
+    pub fn namespaces(&self) -> impl Iterator<Item = &(Namespace, u64)> {
+        self.namespaces.iter().filter(|(_, bytes)| *bytes > 0)
     }
 
     /// Whether a census is wanted.
@@ -447,6 +452,13 @@ impl Inventory {
         }
         self.released.push(id);
         held.bytes.into()
+    }
+
+    /// Releases the fragments of the namespaces that `scope` contains, whatever lists them.
+    pub fn clear_within(&mut self, scope: &Namespace) {
+        let is_within = Vec::from_iter(self.namespaces.iter().map(|(it, _)| scope.contains(it)));
+        let within = self.fragments.iter().filter(|(_, held)| is_within[held.namespace as usize]);
+        Vec::from_iter(within.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.remove(id));
     }
 
     /// Releases every fragment.

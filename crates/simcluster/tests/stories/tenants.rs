@@ -1,0 +1,143 @@
+//! Tenants are kept apart, held to their rules and erased, whoever is away meanwhile.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tensorkeel_client::{Cache, Error, Key, Retention, TenantInfo};
+use tensorkeel_simcluster::{Shape, Sim, blocks, key, story};
+
+fn cache(sim: &Sim, host: usize, tenant: &str) -> Cache {
+    sim.cache(host).for_tenant(tenant).unwrap()
+}
+
+fn keys(numbers: Range<u64>) -> Vec<Key> {
+    numbers.map(key).collect()
+}
+
+async fn info(sim: &Sim, tenant: &str) -> Result<TenantInfo> {
+    let all = sim.client(sim.running()[0]).tenants().await?;
+    all.into_iter().find(|it| it.tenant.as_str() == tenant).context("it is not listed")
+}
+
+/// Each host stores a pinned session and a chain, of ten blocks each, and has all the chains in memory.
+async fn fill(sim: &Sim, tenant: &str, first: u64) -> Result<()> {
+    for host in sim.running() {
+        let (own, first) = (cache(sim, host, tenant), first + 20 * host as u64);
+        own.open(&sim.name(host)).await?.append(blocks(first..first + 10)).await?;
+        own.retain(&sim.name(host), Retention::Pinned).await?;
+        own.put(blocks(first + 10..first + 20)).await?;
+        for reader in sim.running() {
+            ensure!(cache(sim, reader, tenant).resolve(&keys(first + 10..first + 20)).await?.len() == 10);
+        }
+    }
+    sim.rest(5).await;
+    Ok(())
+}
+
+/// How many of those blocks `host` gives by their keys.
+async fn served(sim: &Sim, host: usize, tenant: &str, first: u64) -> Result<usize> {
+    let mut count = 0;
+    for first in (first..).step_by(10).take(2 * sim.shape().hosts) {
+        count += cache(sim, host, tenant).resolve(&keys(first..first + 10)).await?.len() as usize;
+    }
+    Ok(count)
+}
+
+fn on_drives(sim: &Sim, host: usize, numbers: Range<u64>) -> usize {
+    sim.blocks_on_drives(host).unwrap().range(numbers).count()
+}
+
+async fn erase_while_away(leave: fn(&Sim), come_back: fn(&Sim)) -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(5)).await;
+    fill(&sim, "acme", 0).await?;
+    fill(&sim, "acme2", 1000).await?;
+    let before = info(&sim, "acme").await?;
+    assert!(before.memory_bytes >= 100 * 4096 && before.disk_bytes >= 100 * 4096, "{before:?}");
+    assert_eq!(served(&sim, 0, "acme2", 0).await?, 0);
+
+    leave(&sim);
+    let erasure = sim.client(0).with_timeout(Duration::from_secs(30)).erase_tenant("acme").await?;
+
+    assert_eq!((erasure.freed_sessions, erasure.unreachable), (5, vec![sim.client(4).node()]));
+    for host in 0..4 {
+        assert_eq!(served(&sim, host, "acme", 0).await?, 0);
+        assert!(matches!(cache(&sim, host, "acme").read(&sim.name(host)).await, Err(Error::Miss(_))));
+    }
+    cache(&sim, 1, "acme").put(blocks(500..510)).await?;
+    sim.rest(120).await;
+    assert!((0..4).all(|host| on_drives(&sim, host, 0..100) == 0));
+
+    come_back(&sim);
+    sim.ready().await?;
+    sim.rest(120).await;
+    assert_eq!((served(&sim, 4, "acme", 0).await?, on_drives(&sim, 4, 0..100)), (0, 0));
+    let after = info(&sim, "acme").await?;
+    assert!(after.memory_bytes <= 20 * 4096 && after.disk_bytes < 20 * 4096, "{after:?}");
+    sim.flush_memory().await?;
+    assert_eq!(served(&sim, 4, "acme2", 1000).await?, 100);
+    assert_eq!(cache(&sim, 4, "acme").resolve(&keys(500..510)).await?.len(), 10);
+    Ok(())
+}
+
+#[test]
+fn a_host_that_was_cut_off_erases_when_it_returns() {
+    story(async || erase_while_away(|sim| sim.isolate(4), Sim::heal).await);
+}
+
+#[test]
+fn a_host_that_was_paused_erases_when_it_returns() {
+    story(async || erase_while_away(|sim| sim.pause(4), |sim| sim.resume(4)).await);
+}
+
+#[test]
+fn a_host_that_had_no_power_erases_when_it_returns() {
+    story(async || erase_while_away(|sim| sim.lose_power(4), |sim| sim.restart(4)).await);
+}
+
+#[test]
+fn blocks_that_pass_from_fork_to_fork_do_not_outrun_an_erasure() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let (acme, is_erased) = (cache(&sim, 1, "acme"), Cell::new(false));
+        acme.open("0").await?.append(blocks(0..10)).await?;
+        sim.cut_off_etcd(1);
+        let hop = async {
+            let mut at = 0;
+            while !is_erased.get() && acme.fork(&at.to_string(), &(at + 1).to_string(), None).await.is_ok() {
+                at += 1;
+            }
+        };
+        let erase = async { (sim.client(0).erase_tenant("acme").await, is_erased.set(true)).0 };
+
+        assert!(tokio::join!(hop, erase).1?.unreachable.is_empty());
+
+        assert_eq!((acme.sessions().await?, served(&sim, 1, "acme", 0).await?), (vec![], 0));
+        sim.rest(120).await;
+        assert!((0..4).all(|host| on_drives(&sim, host, 0..10) == 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn an_erasure_that_a_dead_shard_holds_up_serves_nothing_and_clears_the_drives() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        fill(&sim, "acme", 0).await?;
+        (1..4).for_each(|host| sim.pause(host));
+
+        assert!(matches!(sim.client(0).erase_tenant("acme").await, Err(Error::Unconfirmed(_))));
+
+        assert!(matches!(cache(&sim, 0, "acme").resolve(&keys(10..20)).await, Err(Error::Unavailable(_))));
+        sim.rest(20).await;
+        assert_eq!(on_drives(&sim, 0, 0..100), 0);
+        (1..4).for_each(|host| sim.resume(host));
+        sim.eventually(async || Ok(sim.client(1).erase_tenant("acme").await?)).await?;
+        sim.rest(120).await;
+        for host in 0..4 {
+            assert_eq!((served(&sim, host, "acme", 0).await?, on_drives(&sim, host, 0..100)), (0, 0));
+        }
+        Ok(())
+    });
+}
