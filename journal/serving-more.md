@@ -80,4 +80,26 @@ So the simulator's gain has not been seen on real nodes. In the last run, 94% of
 Those blocks may never have been written, because the drives were behind, or the drives may have evicted them. That is the next thing to trace.
 
 **Packing has a price at load 1.** Side by side on seed 2, also starved, packing and heads last took the median from 3.1 to 6.3 ms and the nodes' cores from 2.2 to 2.6, and saved 8% of the reads.
-The tails were 1,835 ms without and 5,650 with, both far from the usual. Read-back fades over 20 s, and a shorter time would leave load 1 unpacked. That was not tried.
+The tails were 1,835 ms without and 5,650 with, both far from the usual.
+
+## Packing made the median
+
+These are single runs of the first 50 s of seed 1 at a quarter of the size, each alone on a quiet machine of 32 cores. The phases are those of the turns around the median.
+
+| read-back fades over | `tail_ms` | `p50_ms` | open, resolve, append | nodes' cores | read, GiB |
+|---|---|---|---|---|---|
+| 20 s | 385 | 5.7 | 1.7, 2.3, 1.5 | 3.07 | 2.6 |
+| nothing is packed | 390 | 2.5 | 0.9, 0.35, 1.0 | 2.43 | 3.5 |
+
+At load 1 packing gains the tail nothing, since two thirds of the slowest turns are moves of about 4,500 blocks, which wait for the link.
+By our estimate, sessions that return from long pauses have a host read back its whole memory in about 20 s. The rule took that for thrashing, and packed active sessions between their turns.
+
+| option | |
+|---|---|
+| Pack only what the read-back has beyond one memory | Built and dropped. The host that goes round 19 sessions no longer came to hold them in two rounds |
+| **Let the read-back fade over 5 s** | Chosen. That should allow a quarter of memory to be packed at load 1, and still most of it at load 1.5 |
+
+With 5 s the same trace read 3.1 GiB and missed nothing. That was a development build on a busy machine, so **its median and its effect at load 1.5 are not measured**.
+
+Load 1.5, alone on the quiet machine and with 20 s, had a tail of 4,870 ms and missed 0.71%. So the 12 to 14 s above owe much to the shared drive, though this trace was shorter.
+Nearly half of that tail is recomputing. The three slowest turns that missed lost their whole sessions within 4 ms. Whether those were unwritten, evicted from the drives or shed is not traced.

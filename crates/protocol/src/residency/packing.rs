@@ -10,8 +10,9 @@ use super::table::Cursor;
 use super::{Allocator, EntryId, Payload, Residency};
 use crate::Time;
 
-/// What was read back fades with this time constant.
-const MEMORY: Duration = Duration::from_secs(20);
+/// What was read back fades with this time constant. With a longer one, the sessions that return from long pauses are enough
+/// to have active ones packed between their turns, which doubles the median wait: `journal/serving-more.md`.
+const MEMORY: Duration = Duration::from_secs(5);
 /// This fraction of the memory is never packed. It has the turns in flight, and those that were announced.
 const RAW_DIVISOR: u64 = 8;
 /// Nothing is packed while this fraction is available. A fetch takes memory faster than packing frees it, so with less
