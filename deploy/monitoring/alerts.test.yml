@@ -48,3 +48,16 @@ tests:
           - {labels: '{alertname="TensorkeelDriveInTrouble"}', value: 1}
           - {labels: '{alertname="TensorkeelBlocksNotWritten"}', value: 1}
           - {labels: '{alertname="TensorkeelCertificateExpires"}', value: 1}
+
+  # By keys, new blocks are missed all the time and raise nothing. Lost ones do.
+  - interval: 1m
+    input_series:
+      - {series: 'tensorkeel_key_blocks_total{job="tensorkeel",outcome="found"}', values: 0+1000x120}
+      - {series: 'tensorkeel_key_blocks_total{job="tensorkeel",outcome="missed"}', values: 0+300x120}
+      - {series: 'tensorkeel_key_blocks_total{job="tensorkeel",outcome="shed"}', values: 0x120}
+      - {series: 'tensorkeel_lost_key_blocks_total{job="tensorkeel"}', values: 0x59 0+50x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 59m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 110m
+        exp_samples: [{labels: '{alertname="TensorkeelSessionsMiss"}', value: 1}]

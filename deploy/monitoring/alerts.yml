@@ -69,10 +69,13 @@ groups:
         expr: >
           sum by (job) (rate(tensorkeel_session_blocks_total{outcome=~"missed|shed"}[10m]))
           / sum by (job) (rate(tensorkeel_session_blocks_total[10m])) > 0.01
+          or
+          (sum by (job) (rate(tensorkeel_lost_key_blocks_total[10m])) + sum by (job) (rate(tensorkeel_key_blocks_total{outcome="shed"}[10m])))
+          / sum by (job) (rate(tensorkeel_key_blocks_total[10m])) > 0.01
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Engines recompute more than 1% of their sessions' blocks. Memory is short, or nodes are failing."
+          summary: "Engines recompute more than 1% of the blocks that they have stored. Memory is short, or nodes are failing."
 
       - alert: TensorkeelMemoryPinned
         expr: rate(tensorkeel_call_errors_total{error="full"}[5m]) > 0

@@ -65,11 +65,11 @@ pub struct Vitals {
     pub takeovers: u64,
     /// All bytes sent to peers.
     pub sent_bytes: u64,
-    /// Blocks of sessions that engines asked for and got.
+    /// Blocks that engines asked for and got, by session or by keys.
     pub found_blocks: u64,
     /// Those that could not be had.
     pub missed_blocks: u64,
-    /// For each append, how long the node took over it and over the open and the resolves before it.
+    /// How long the node took over each turn: a session's open, resolves and append, or else a search by keys.
     pub turn_waits: Histogram,
     /// The weights that are in use or declared there.
     pub replicas: Vec<ReplicaView>,

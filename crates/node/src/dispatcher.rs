@@ -57,7 +57,7 @@ impl Dispatcher {
     async fn answer(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let call = Activity::begin(&request);
         let result = self.admit_and_route(engine, request, deadline).await;
-        self.inspector.activity.end(call, &result);
+        self.inspector.activity.end(std::ptr::from_ref(engine).addr(), call, &result);
         result
     }
 

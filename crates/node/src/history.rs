@@ -2,19 +2,22 @@
 //!
 //! Noting one formats nothing. Each kind has its own bounded queue, so frequent moves do not push out a rare miss.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Instant, SystemTime};
 
 use tensorkeel_core::inspect::{Event, EventKind};
-use tensorkeel_core::{NodeId, SessionId, ShardId};
+use tensorkeel_core::{Namespace, NodeId, SessionId, ShardId};
 use tensorkeel_protocol::directory::Topology;
 
 const KEPT_OF_EACH_KIND: usize = 2048;
 
 /// What this node remembers.
 #[derive(Default)]
-pub(crate) struct History(RefCell<BTreeMap<EventKind, VecDeque<(Instant, Note)>>>);
+pub(crate) struct History {
+    notes: RefCell<BTreeMap<EventKind, VecDeque<(Instant, Note)>>>,
+    lost_key_blocks: Cell<u64>,
+}
 
 /// Something that has happened here.
 pub(crate) enum Note {
@@ -24,13 +27,22 @@ pub(crate) enum Note {
     Received(SessionId, NodeId),
     /// The block at `at` was neither here nor with any of `asked`.
     Missed { session: SessionId, at: u32, blocks: u32, asked: Vec<NodeId> },
+    /// A search by keys ended at block `at`, which it has shed, or which is listed and could not be had.
+    MissedKeys { namespace: Namespace, at: u32, blocks: u32, is_shed: bool },
     /// This node now owns `shards`.
     Adopted { shards: Vec<ShardId>, from: NodeId, planned: bool },
 }
 
 impl History {
+    pub(crate) fn lost_key_blocks(&self) -> u64 {
+        self.lost_key_blocks.get()
+    }
+
     pub(crate) fn note(&self, note: Note) {
-        let mut kinds = self.0.borrow_mut();
+        if let Note::MissedKeys { blocks, is_shed: false, .. } = note {
+            self.lost_key_blocks.update(|lost| lost + u64::from(blocks));
+        }
+        let mut kinds = self.notes.borrow_mut();
         let notes = kinds.entry(note.kind()).or_default();
         if notes.len() == KEPT_OF_EACH_KIND {
             notes.pop_front();
@@ -53,7 +65,7 @@ impl History {
             text: note.tell(me, topology),
         };
         let concerns = |(_, note): &&(Instant, Note)| about.is_none() || note.session() == about;
-        let kinds = self.0.borrow();
+        let kinds = self.notes.borrow();
         kinds.values().flat_map(|notes| notes.iter().rev().filter(concerns).take(each)).map(event).collect()
     }
 }
@@ -62,7 +74,7 @@ impl Note {
     fn kind(&self) -> EventKind {
         match self {
             Self::Pulled(..) | Self::Received(..) => EventKind::Move,
-            Self::Missed { .. } => EventKind::Miss,
+            Self::Missed { .. } | Self::MissedKeys { .. } => EventKind::Miss,
             Self::Adopted { planned: true, .. } => EventKind::Handover,
             Self::Adopted { planned: false, .. } => EventKind::Takeover,
         }
@@ -73,7 +85,7 @@ impl Note {
             Self::Pulled(session, _) | Self::Received(session, _) | Self::Missed { session, .. } => {
                 Some(session)
             }
-            Self::Adopted { .. } => None,
+            Self::Adopted { .. } | Self::MissedKeys { .. } => None,
         }
     }
 
@@ -103,6 +115,13 @@ impl Note {
                     1 => format!("{here} missed block {at}: {why}"),
                     _ => format!("{here} missed {blocks} blocks from block {at} on: {why}"),
                 }
+            }
+            Self::MissedKeys { namespace, at, blocks, is_shed } => {
+                let why = match is_shed {
+                    true => "the next was shed, for overload, a fetch limit or a silent shard",
+                    false => "the next was stored, but its holders have evicted it or do not answer",
+                };
+                format!("{here} found {at} of {} blocks by keys in {}: {why}", at + blocks, namespace.0)
             }
             Self::Adopted { shards, from, planned } => {
                 let shards = match &shards[..] {
@@ -135,7 +154,7 @@ pub(crate) fn unix_ms(time: SystemTime) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{Incarnation, Name, Namespace, NodeKey};
+    use tensorkeel_core::{Incarnation, Name, NodeKey};
 
     use super::*;
 

@@ -10,6 +10,7 @@ const EXAMPLES: &[&str] = &[
     "node --memory 300GB --etcd-endpoints etcd-0:2379,etcd-1:2379,etcd-2:2379 --certs certs/node",
     "status --json",
     "explain session agent-7 --namespace smol@2/bf16/tp0",
+    "explain misses",
     "explain model org/smol@latest",
     "bench turns.jsonl --verify all",
     "check --seconds 60 --seed 7",

@@ -56,6 +56,7 @@ pub(super) fn render(figures: &Figures) -> String {
         ("rdma_tcp_peers", rdma.tcp_peers.len() as u64, "Peers with which payloads last went over TCP, although this node has RDMA."),
         ("fetched_bytes_total", status.fetched_bytes, "Cache payload received from peers."),
         ("capacity_surveys_total", status.capacity_surveys, "Times that it was short of memory and asked other nodes for theirs."),
+        ("lost_key_blocks_total", figures.lost_key_blocks, "Blocks sought by keys, from one on that the directory lists and no holder could give."),
         ("evicted_bytes_total", status.evicted_bytes, "Payload dropped to make room."),
         ("disk_capacity_bytes", status.disk.capacity_bytes, "The space on its drives for the cache."),
         ("disk_used_bytes", status.disk.used_bytes, "How much of that is taken. A full cache is normal."),
@@ -88,7 +89,7 @@ pub(super) fn render(figures: &Figures) -> String {
     let calls = Kind::NAMES.iter().map(|call| label("call", call)).zip(&counts.calls);
     out.histograms("call_seconds", "How long the node took over engines' calls.", 2, calls);
     let turns = [(String::new(), &counts.turn_waits)];
-    out.histograms("turn_wait_seconds", "How long the node took over each append, and the open and resolves before it.", 1, turns);
+    out.histograms("turn_wait_seconds", "How long the node took over each turn: a session's open, resolves and append, or else a search by keys.", 1, turns);
     out.0
 }
 

@@ -4,12 +4,14 @@ use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{KeyRequest, PinId, Request, Response, SessionRequest};
 use tensorkeel_core::inspect::Histogram;
-use tensorkeel_core::{Error, Result, Slot};
+use tensorkeel_core::{Error, Namespace, Result, Slot};
 
 /// Sessions that are opened and never appended to would pile up, so at this many all are dropped.
 const MAX_OPEN_TURNS: usize = 1 << 14;
+/// A search follows its session's resolve at once, so only the latest are kept.
+const MAX_RESOLVED: usize = 64;
 
 /// This node's counters of calls.
 #[derive(Default)]
@@ -17,6 +19,10 @@ pub(crate) struct Activity {
     counts: RefCell<Counts>,
     /// How long each turn that has not yet appended has waited so far.
     open_turns: RefCell<HashMap<Slot, Duration>>,
+    /// The turns that have resolved their sessions, and may go on by keys. Such a search is no turn of its own.
+    resolved: RefCell<Vec<(Slot, Namespace)>>,
+    /// Streams by keys that have not ended, by their engine and last view.
+    streams: RefCell<HashMap<(usize, PinId), Searching>>,
 }
 
 /// Everything since the node started.
@@ -54,6 +60,12 @@ pub(crate) enum Kind {
     Other,
 }
 
+/// A search by keys, and the session whose turn it is part of, if any.
+struct Searching {
+    turn: Option<Slot>,
+    waited: Duration,
+}
+
 /// A call under way.
 pub(crate) struct Begun {
     kind: Kind,
@@ -61,6 +73,10 @@ pub(crate) struct Begun {
     turn: Option<Slot>,
     /// Whether it asks for a part of a stream, whose views have no block in common.
     is_streamed: bool,
+    /// Where it seeks a prompt's blocks, if it is the first call to do so.
+    sought: Option<Namespace>,
+    /// The view of a stream by keys that it goes on from.
+    after: Option<PinId>,
     at: Instant,
 }
 
@@ -89,10 +105,33 @@ impl Activity {
             Request::Session(SessionRequest::Stream { .. } | SessionRequest::Next(..))
                 | Request::Keys(KeyRequest::Stream(..) | KeyRequest::Next(_))
         );
-        Begun { kind, turn: session.map(|session| session.slot()), is_streamed, at: Instant::now() }
+        let sought = match request {
+            Request::Session(
+                SessionRequest::Resolve { session, .. } | SessionRequest::Stream { session, .. },
+            ) => Some(session.namespace.clone()),
+            Request::Keys(
+                KeyRequest::Resolve(query, ..) | KeyRequest::Stream(query, ..) | KeyRequest::PrefixLen(query),
+            ) => Some(query.namespace.clone()),
+            _ => None,
+        };
+        let after = if let Request::Keys(KeyRequest::Next(pin)) = request { Some(*pin) } else { None };
+        Begun {
+            sought,
+            after,
+            kind,
+            turn: session.map(|session| session.slot()),
+            is_streamed,
+            at: Instant::now(),
+        }
     }
 
-    pub(crate) fn end(&self, Begun { kind, turn, is_streamed, at }: Begun, result: &Result<Response>) {
+    /// `engine` is any number that tells the caller from the other engines.
+    pub(crate) fn end(
+        &self,
+        engine: usize,
+        Begun { kind, turn, is_streamed, sought, after, at }: Begun,
+        result: &Result<Response>,
+    ) {
         let (took, mut counts) = (at.elapsed(), self.counts.borrow_mut());
         counts.calls[kind as usize].record(took);
         match result {
@@ -108,7 +147,19 @@ impl Activity {
             Ok(_) => {}
             Err(error) => counts.errors[place_of(error)] += 1,
         }
+        if kind == Kind::Lookup {
+            let waited = self.end_search((engine, after), sought.as_ref(), took, result);
+            waited.into_iter().for_each(|waited| counts.turn_waits.record(waited));
+        }
         let Some(turn) = turn else { return };
+        if sought.is_some() || kind == Kind::Append {
+            let mut resolved = self.resolved.borrow_mut();
+            resolved.retain(|(slot, _)| *slot != turn);
+            if resolved.len() == MAX_RESOLVED {
+                resolved.remove(0);
+            }
+            resolved.extend(sought.map(|namespace| (turn, namespace)));
+        }
         let mut open_turns = self.open_turns.borrow_mut();
         if open_turns.len() == MAX_OPEN_TURNS {
             open_turns.clear();
@@ -118,6 +169,41 @@ impl Activity {
             Kind::Append => counts.turn_waits.record(open_turns.remove(&turn).unwrap_or_default() + took),
             _ => *open_turns.entry(turn).or_default() += took,
         }
+    }
+
+    /// How long a turn without a session has waited, if this call ends one.
+    fn end_search(
+        &self,
+        (engine, after): (usize, Option<PinId>),
+        sought: Option<&Namespace>,
+        took: Duration,
+        result: &Result<Response>,
+    ) -> Option<Duration> {
+        // A fetch follows a count of some blocks, and stands for the turn.
+        if matches!(result, Ok(Response::Count(1..))) {
+            return None;
+        }
+        let (mut streams, mut resolved) = (self.streams.borrow_mut(), self.resolved.borrow_mut());
+        let mut search = match after {
+            Some(pin) => streams.remove(&(engine, pin))?,
+            None => {
+                let at = resolved.iter().rposition(|(_, namespace)| Some(namespace) == sought);
+                Searching { turn: at.map(|at| resolved.remove(at).0), waited: Duration::ZERO }
+            }
+        };
+        search.waited += took;
+        if let Ok(Response::View(view)) = result
+            && view.arriving > 0
+        {
+            if streams.len() == MAX_OPEN_TURNS {
+                streams.clear();
+            }
+            streams.insert((engine, view.pin), search);
+            return None;
+        }
+        let Some(turn) = search.turn else { return Some(search.waited) };
+        self.open_turns.borrow_mut().entry(turn).and_modify(|waited| *waited += search.waited);
+        None
     }
 
     pub(crate) fn counts(&self) -> Counts {
@@ -154,7 +240,11 @@ mod tests {
 
     fn call(activity: &Activity, kind: Kind, session: u32, seconds: u64) {
         let at = Instant::now() - Duration::from_secs(seconds);
-        activity.end(Begun { kind, turn: Some(Slot(session)), is_streamed: false, at }, &Ok(Response::Done));
+        activity.end(
+            0,
+            Begun { sought: None, after: None, kind, turn: Some(Slot(session)), is_streamed: false, at },
+            &Ok(Response::Done),
+        );
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub(crate) struct Figures {
     pub(crate) status: NodeStatus,
     pub(crate) counts: Counts,
     pub(crate) replicas: Vec<ReplicaView>,
+    /// Blocks sought by keys, from one on that the directory lists and no holder could give.
+    pub(crate) lost_key_blocks: u64,
     pub(crate) draining: bool,
     pub(crate) degraded: bool,
     pub(crate) is_opening_drives: bool,
@@ -118,6 +120,7 @@ impl Inspector {
         Figures {
             status: self.admin.status(),
             counts: self.activity.counts(),
+            lost_key_blocks: self.admin.directory.history().lost_key_blocks(),
             replicas: self.weights.replicas(),
             draining: topology.member(me.key).is_some_and(|member| member.draining),
             degraded: topology.is_degraded(me),
@@ -178,8 +181,11 @@ impl Inspector {
             spare_sessions: status.spare_sessions,
             takeovers: status.takeovers,
             sent_bytes: status.sent_bytes,
-            found_blocks: counts.session_blocks.found,
-            missed_blocks: counts.session_blocks.missed + counts.session_blocks.shed,
+            found_blocks: counts.session_blocks.found + counts.key_blocks.found,
+            missed_blocks: [counts.session_blocks, counts.key_blocks]
+                .iter()
+                .map(|it| it.missed + it.shed)
+                .sum(),
             turn_waits: counts.turn_waits,
             replicas: self.weights.replicas(),
         }

@@ -24,6 +24,7 @@ use super::follow::Followed;
 use super::message::{Listing, Match};
 use super::recent::Found;
 use crate::engines::{Engine, Feed, Gate, Missed, Refusal, Seat};
+use crate::history::Note;
 use crate::sessions::{Confirmations, InUse, Part};
 use crate::store::{Purpose, Ticket};
 
@@ -205,6 +206,7 @@ impl Prefixes {
         }
         if !search.is_done() {
             self.ranks.borrow_mut().insert(search.key_at(search.len), rank);
+            search.note_miss();
         }
         search
     }
@@ -350,6 +352,19 @@ impl Search<'_> {
         }
         self.len += blocks.len();
         self.parts.push((chunk, blocks));
+    }
+
+    /// Nearly every search ends at a key that nobody has stored, which is not worth a note.
+    fn note_miss(&self) {
+        let is_listed = self.listings.get(&self.len).is_some_and(|it| !it.places.is_empty());
+        if self.is_shed || is_listed && !self.is_full && self.query.versions.is_none() {
+            self.prefixes.directory.history().note(Note::MissedKeys {
+                namespace: self.query.namespace.clone(),
+                at: self.len as u32,
+                blocks: (self.query.keys.len() - self.len) as u32,
+                is_shed: self.is_shed,
+            });
+        }
     }
 
     fn is_open(&self) -> bool {

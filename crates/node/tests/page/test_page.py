@@ -119,6 +119,20 @@ def test_turns_a_failure_and_a_rollout_are_shown(page: Page) -> None:
     expect(page.locator("#state")).to_contain_text("No answer")
 
 
+def test_turns_by_keys_are_shown(page: Page) -> None:
+    with tk.LocalCluster(2, "32MiB", metadata_members=1, http="127.0.0.1:0") as cluster:
+        keys, reader = [b"a", b"b", b"c", b"new"], cluster.connect(0)
+        cluster.connect(1).cache(NAMESPACE).put(keys[:3], keys[:3])
+        page.goto(reader.status()["url"])
+
+        while page.locator("#hits").text_content() != "75%":
+            with reader.cache(NAMESPACE).resolve(keys):
+                page.wait_for_timeout(20)
+
+        expect(page.locator("#p50")).to_contain_text("ms")
+        shoot(page, "keys")
+
+
 def test_a_hostile_name_is_only_text_and_leads_to_its_story(page: Page) -> None:
     name = "<img src=x onerror=alert(1)>&name=other"
     with tk.LocalCluster(3, "32MiB", metadata_members=1, http="127.0.0.1:0") as cluster:

@@ -18,6 +18,7 @@ mod keys;
 mod long_sessions;
 mod marks;
 mod overload;
+mod overview;
 mod packing;
 mod parity;
 mod ranks;

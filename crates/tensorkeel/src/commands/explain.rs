@@ -7,7 +7,9 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tensorkeel_core::Name;
-use tensorkeel_core::inspect::{CopyView, DiskView, Overview, ReplicaView, SavedVersion, SessionStory};
+use tensorkeel_core::inspect::{
+    CopyView, DiskView, Event, EventKind, Overview, ReplicaView, SavedVersion, SessionStory,
+};
 
 use super::models::LOST_ADVICE;
 use crate::output::{Output, counted, table};
@@ -29,6 +31,8 @@ pub(crate) struct Args {
 enum Subject {
     /// A session's home and copies, its shard's owner and token, and why it last moved or missed
     Session(SessionTarget),
+    /// The cluster's latest misses and their causes, with sessions and by keys
+    Misses,
     /// Where a model's versions are saved, and which nodes have them in memory
     Model {
         /// Its name, perhaps with a version: org/smol@2
@@ -44,6 +48,10 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         Subject::Session(target) => {
             let cache = target.cache(&client).await?;
             output.print(&Session(client.explain(cache.namespace().0.as_str(), &target.session).await?))
+        }
+        Subject::Misses => {
+            let events = client.overview().await?.events.into_iter();
+            output.print(&Misses { misses: events.filter(|it| it.kind == EventKind::Miss).collect() })
         }
         Subject::Model { model, version } => {
             let (model, version) = version_name::split(&model, version.as_deref())?;
@@ -87,6 +95,26 @@ impl fmt::Display for Session {
         }
         let rows = events.iter().map(|event| [ago(event.unix_ms), event.text.clone()]);
         writeln!(f, "\n{}", table(["WHEN", "WHAT"], rows))
+    }
+}
+
+#[derive(Serialize)]
+struct Misses {
+    misses: Vec<Event>,
+}
+
+impl fmt::Display for Misses {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let session = |it: &Event| it.session.as_ref().map_or("-".into(), |id| id.name.to_string());
+        let rows = self.misses.iter().map(|it| [ago(it.unix_ms), session(it), it.text.clone()]);
+        match self.misses.is_empty() {
+            true => writeln!(f, "No node remembers a miss.")?,
+            false => writeln!(f, "{}\n", table(["WHEN", "SESSION", "WHAT"], rows))?,
+        }
+        writeln!(
+            f,
+            "Keys that the directory does not list are left out. They are new, freed, or under another namespace: see `tensorkeel namespaces`."
+        )
     }
 }
 
