@@ -34,6 +34,8 @@ const EXAMPLES: &[&str] = &[
     "policy log",
     "policy off sessions",
     "picker --endpoints /etc/tensorkeel/endpoints",
+    "kubernetes machines --etcd-endpoints etcd-0:2379",
+    "kubernetes endpoints vllm --namespace serving --file endpoints",
     "forget gpu-17 --etcd-endpoints etcd-0:2379",
     "certs certs --etcd etcd-0,etcd-1,etcd-2",
     "certs certs --revoke certs/nodes/gpu-17/tls.crt",

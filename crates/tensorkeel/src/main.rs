@@ -82,6 +82,8 @@ enum Command {
     Policy(commands::policy::Args),
     /// Tells Envoy which engine gets each request, so that turns follow their sessions
     Picker(commands::picker::Args),
+    /// Follows Kubernetes: drains and forgets machines, or lists engines for the picker
+    Kubernetes(commands::kubernetes::Args),
     /// Removes a node that is gone for good, so that nothing waits for it
     Forget(commands::forget::Args),
     /// Makes or renews the certificates of a cluster's nodes, operators and etcd
@@ -122,6 +124,7 @@ fn main() -> ExitCode {
         Command::Restart(args) => block_on(commands::restart::run(args, output)),
         Command::Policy(args) => block_on(commands::policy::run(args, output)),
         Command::Picker(args) => commands::picker::run(args),
+        Command::Kubernetes(args) => block_on(commands::kubernetes::run(args, output)),
         Command::Forget(args) => block_on(commands::forget::run(args, output)),
         Command::Certs(args) => commands::certs::run(args, output),
         Command::Doctor(args) => block_on(commands::doctor::run(*args, output)),

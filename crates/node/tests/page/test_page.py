@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 import tensorkeel as tk
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 
 SCREENSHOTS = Path(__file__).parents[4] / "target/page"
 NAMESPACE = "smol@2/bf16/tp0"
@@ -177,3 +177,33 @@ def test_a_large_cluster_fits_the_page(page: Page) -> None:
             page.wait_for_timeout(1_000)
             drawn.append(round(page.evaluate("performance.getEntriesByName('show')[0].duration")))
         print(f"{hosts} hosts are drawn in {drawn} ms")
+
+
+def test_1152_hosts_fit_the_page(page: Page) -> None:
+    """They are copies of three real hosts' answers, so this tries the page and not the gathering."""
+
+    def multiply(route: Route) -> None:
+        overview = route.fetch().json()
+        overview["members"] = [
+            overview["members"][host % 3] | {"name": f"host-{host}"} for host in range(1152)
+        ]
+        overview["members"][1000]["vitals"] = None
+        route.fulfill(json=overview)
+
+    with tk.LocalCluster(3, "32MiB", metadata_members=1, http="127.0.0.1:0") as cluster:
+        publish(cluster, "1", 24, 64 << 10)
+        assert roll_out(cluster).wait() == 0
+        page.route("**/overview", multiply)
+        page.goto(cluster.connect(0).status()["url"])
+
+        expect(page.locator(".model")).to_contain_text("in memory on 1,151 nodes")
+        page.locator(".node.bad").hover(force=True)
+        expect(page.locator("#tip")).to_contain_text("host-1000")
+        shoot(page, "1152")
+        print(
+            "1,152 hosts are drawn in",
+            page.evaluate("performance.getEntriesByName('show')[0].duration"),
+            "ms",
+        )
+        page.unroute_all(behavior="wait")
+        assert page.evaluate("document.documentElement.scrollHeight") < 1400

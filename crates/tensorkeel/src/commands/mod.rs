@@ -10,6 +10,7 @@ pub(crate) mod doctor;
 pub(crate) mod drain;
 pub(crate) mod explain;
 pub(crate) mod forget;
+pub(crate) mod kubernetes;
 pub(crate) mod metadata;
 pub(crate) mod models;
 pub(crate) mod move_session;
