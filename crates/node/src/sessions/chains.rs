@@ -21,7 +21,7 @@ use tensorkeel_protocol::state::{
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
-use super::holdings::{Bytes, Tiers, first_own_chunk, is_resident, resident, want};
+use super::holdings::{Bytes, Tiers, first_own_chunk, is_in_memory, resident, want};
 use super::prefix::Prefix;
 use crate::store::{Arrival, Cached, Patience, Possession, Purpose, Want};
 
@@ -202,7 +202,9 @@ impl Sessions {
                 .iter()
                 .enumerate()
                 .skip(first)
-                .filter(|(index, held)| !is_resident(held) && !self.is_given_up(session, *index, &held.chunk))
+                .filter(|(index, held)| {
+                    !is_in_memory(held) && !self.is_given_up(session, *index, &held.chunk)
+                })
                 .map(|(_, held)| held.chunk)
                 .collect()
         });
@@ -313,7 +315,7 @@ impl Sessions {
     /// All that `chain` has inherited, if the hints of any of it that is here lead to this chain.
     pub(crate) fn inheritance(&self, chain: &SessionId) -> Vec<ChunkRef> {
         let is_served =
-            |held: &Held<Cached>| held.bytes.as_ref().is_some_and(Cached::is_announced) && is_resident(held);
+            |held: &Held<Cached>| held.bytes.as_ref().is_some_and(Cached::is_announced) && is_in_memory(held);
         let chunks = self.holdings.with_copy(chain, |copy| {
             let inherited = &copy.chunks()[..first_own_chunk(chain, copy)];
             inherited.iter().any(is_served).then(|| inherited.iter().map(|held| held.chunk).collect())

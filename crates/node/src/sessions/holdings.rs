@@ -516,10 +516,6 @@ pub(super) fn resident(held: &Held<Cached>) -> Option<Chunk> {
     held.bytes.as_ref()?.get()
 }
 
-pub(super) fn is_resident(held: &Held<Cached>) -> bool {
-    held.bytes.as_ref().is_some_and(Cached::is_resident)
-}
-
 /// Whether the chunk is resident or packed.
 pub(super) fn is_in_memory(held: &Held<Cached>) -> bool {
     held.bytes.as_ref().and_then(Cached::kept_bytes).is_some()

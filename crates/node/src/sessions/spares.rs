@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::holdings::{Bytes, Tiers, covering, first_own_chunk, is_resident};
+use super::holdings::{Bytes, Tiers, covering, first_own_chunk, is_in_memory};
 use crate::Config;
 use crate::directory::News;
 use crate::store::{Cached, Purpose};
@@ -226,7 +226,7 @@ fn holding(copy: &SessionCopy<Cached>) -> Option<Holding> {
     let mut holding = Holding::default();
     let mut is_shared = true;
     for held in copy.chunks() {
-        let Some(bytes) = held.bytes.as_ref().filter(|_| is_resident(held)) else { break };
+        let Some(bytes) = held.bytes.as_ref().filter(|_| is_in_memory(held)) else { break };
         is_shared &= bytes.is_shared();
         holding.bytes += u64::from(held.chunk.bytes);
         holding.shared_bytes += if is_shared { u64::from(held.chunk.bytes) } else { 0 };

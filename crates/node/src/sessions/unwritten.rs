@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::Sessions;
-use super::holdings::{Holdings, is_resident, resident};
+use super::holdings::{Holdings, is_in_memory, resident};
 use crate::store::Cached;
 
 /// How often it looks whether the session's chunks have arrived.
@@ -51,7 +51,7 @@ impl Sessions {
                 }
                 position += held.chunk.blocks;
             }
-            copy.chunks().iter().any(|held| !is_resident(held) && store.is_fetching(held.chunk.id))
+            copy.chunks().iter().any(|held| !is_in_memory(held) && store.is_fetching(held.chunk.id))
         });
         store.disks().backfill(session, unconfirmed);
         is_fetching == Some(true)
@@ -64,8 +64,10 @@ impl Holdings {
         if !self.store.disks().has_budget() || new.is_empty() {
             return;
         }
-        let is_withheld =
-            |held: &Held<Cached>| is_resident(held) && self.store.memory().is_unconfirmed(held.chunk.id);
+        // The writer cannot read a packed chunk. That stays unconfirmed, and is offered after the next resolve.
+        let is_withheld = |held: &Held<Cached>| {
+            self.store.memory().is_unconfirmed(held.chunk.id) && resident(held).is_some()
+        };
         let earlier = self.with_copy(session, |copy| {
             Vec::from_iter(copy.prefix(at).zip(copy.chunks().iter().map(is_withheld)))
         });

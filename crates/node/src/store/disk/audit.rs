@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use tensorkeel_core::{ChunkId, ChunkRef, Namespace};
 use tensorkeel_protocol::disk::Goal;
@@ -78,8 +78,10 @@ impl Audit {
 
     async fn ask(&self, chunks: Vec<ChunkRef>) {
         let found = self.locator.find(&chunks, Goal::Readable, Scope::Quick).await;
-        for (chunk, locations) in chunks.iter().zip(found.locations) {
-            self.memory.set_on_disk(chunk.id, locations.is_readable());
+        let unreadable = chunks.iter().zip(found.locations).filter(|(_, it)| !it.is_readable());
+        let lacking = HashSet::from_iter(unreadable.map(|(chunk, _)| chunk.id));
+        for chunk in chunks {
+            self.memory.set_on_disk(chunk.id, !lacking.contains(&chunk.id));
             self.answered.borrow_mut().insert(chunk.id, Instant::now());
         }
     }

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::cell::Cell;
+use std::iter::once;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -46,6 +47,8 @@ impl Memory {
         let tag = table.tag_mut(entry);
         if tag.stripe.is_none() {
             (tag.stripe, tag.bytes) = (chunk.stripe, chunk.bytes);
+        } else if let Some(further) = chunk.stripe.filter(|it| Some(*it) != tag.stripe) {
+            self.further_stripes.borrow_mut().entry(chunk.id).or_default().insert(further);
         }
         // A write may outlast the chain in whose name it is made.
         let is_keyed = keyed_in.is_some() && class != Class::Unwritten;
@@ -119,6 +122,7 @@ impl Memory {
 
     /// The first `count` chunks that would be evicted for `bytes`, of those that this node answers for and that have a stripe.
     ///
+    /// Each comes once for each stripe with which it has been listed, since a session reads only from its own group.
     /// `within` a namespace, they are those that its quota would evict.
     pub(crate) fn next_striped(
         &self,
@@ -130,11 +134,14 @@ impl Memory {
         let mut residency = self.residency.borrow_mut();
         let victims =
             residency.next_primaries(&Claim { bytes, is_urgent, ..Claim::default() }, within, count);
+        let further = self.further_stripes.borrow();
         let striped = |entry| {
             let tag = &residency.table.get(entry).tag;
-            Some(ChunkRef { stripe: Some(tag.stripe?), ..ChunkRef::bare(tag.chunk?, 1, 0) })
+            let (chunk, first) = (tag.chunk?, tag.stripe?);
+            let stripes = once(first).chain(further.get(&chunk).into_iter().flatten().copied());
+            Some(stripes.map(move |it| ChunkRef { stripe: Some(it), ..ChunkRef::bare(chunk, 1, 0) }))
         };
-        victims.into_iter().filter_map(striped).collect()
+        victims.into_iter().filter_map(striped).flatten().collect()
     }
 
     /// What it takes to find a chunk of `namespace` on the drives, if anything here refers to it.
@@ -362,6 +369,7 @@ impl Drop for Cached {
         let tag = memory.residency.borrow_mut().release(|| memory.clock.now(), *entry, class.get());
         if let Some(chunk) = tag.and_then(|tag| tag.chunk) {
             memory.entries.borrow_mut().remove(&chunk);
+            memory.further_stripes.borrow_mut().remove(&chunk);
         }
         memory.wake();
     }
@@ -454,6 +462,31 @@ mod tests {
         make_room(&mut entries);
 
         assert_eq!((entries.len(), entries.capacity()), (full, full));
+    }
+
+    #[test]
+    fn a_chunk_is_audited_in_the_group_of_each_session_that_lists_it() {
+        let memory = Memory::new(Arena::new(16 << 20).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let block = BlockInfo {
+            key: Key::new(b"key").unwrap(),
+            len: 1,
+            version: Version::of(&namespace, b"key", &[0]),
+        };
+        let chunk = memory.arena().reserve(&[1]).unwrap().seal(&namespace, &[block]).unwrap();
+        let stripes = [1, 2].map(|it| Stripe(it.try_into().unwrap()));
+        let twins = [0, 1, 1].map(|at| {
+            let chain = Arc::new(SessionId::chain(&namespace, KeyId(at as u64)));
+            memory.refer(&chain, ChunkRef { stripe: Some(stripes[at]), ..chunk.whole() }, Class::Primary)
+        });
+        memory.admit(&chunk);
+        drop(chunk);
+
+        let audited = memory.next_striped(None, u64::MAX, true, usize::MAX);
+
+        assert_eq!(Vec::from_iter(audited.iter().flat_map(|it| it.stripe)), stripes);
+        drop(twins);
+        assert!(memory.further_stripes.borrow().is_empty());
     }
 
     #[test]

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::LocalBoxFuture;
-use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
+use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId, Stripe};
 use tensorkeel_memory::{Arena, Draft, Extent, Full, footprint};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{Action, Allocator, Claim, EntryId, Figures, Residency};
@@ -50,6 +50,8 @@ pub struct Memory {
     clock: Clock,
     residency: RefCell<Residency<ArenaAllocator, Content, Tag>>,
     entries: RefCell<HashMap<ChunkId, EntryId>>,
+    /// The stripes of chunks beside those in their tags. Equal chunks that were appended apart may be in different groups.
+    further_stripes: RefCell<HashMap<ChunkId, BTreeSet<Stripe>>>,
     keys: Rc<KeyIndex>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
     /// The namespaces that an engine has just left.
@@ -133,6 +135,7 @@ impl Memory {
             clock,
             residency,
             entries,
+            further_stripes: RefCell::default(),
             keys,
             quotas,
             left: RefCell::default(),
