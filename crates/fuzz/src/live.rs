@@ -147,6 +147,7 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
         .with(ask(Channel::Possession))
         .with(ask(Channel::Chains))
         .with(ask(Channel::Marks))
+        .with(ask(Channel::SmallWrites))
         .with(ask(Channel::Orders))
         .with(ask(Channel::Moves))
         .with((Channel::Fragments, [0u8, 0, 1], fragment.chunk))

@@ -34,6 +34,7 @@ pub struct Passes {
     /// The chunks of the next check, and when they were taken.
     unchecked: (Time, BTreeMap<ChunkId, RecordKey>),
     left: Vec<Unsettled>,
+    revived: Vec<Unsettled>,
     retry_pause: Duration,
     retry_at: Time,
 }
@@ -111,6 +112,7 @@ impl Passes {
         if now >= self.retry_at {
             due.retries = take(&mut self.left);
         }
+        due.retries.append(&mut self.revived);
         due
     }
 
@@ -143,6 +145,17 @@ impl Passes {
         self.retry_at = earlier.map_or(at, |it| it.min(at));
     }
 
+    /// Makes these chunks due, which earlier passes may have passed over.
+    pub fn revive(&mut self, chunks: BTreeSet<(Stripe, ChunkId)>) {
+        if !chunks.is_empty() {
+            self.retry_pause = FIRST_PAUSE;
+        }
+        // Any record serves, since a census asks all shards.
+        let record = RecordKey::default();
+        let unsettled = |(stripe, chunk)| Unsettled { chunk, stripe, record, is_from_check: false };
+        self.revived.extend(chunks.into_iter().map(unsettled));
+    }
+
     /// Makes `stripe` due.
     pub fn forget(&mut self, stripe: Stripe) {
         self.stripes.remove(&stripe);
@@ -161,6 +174,12 @@ impl Last {
 }
 
 impl Outline {
+    /// Whether two nodes have reported fragments of just the same chunks.
+    pub fn are_even(&self, one: NodeId, other: NodeId) -> bool {
+        let tally = |node| self.nodes.iter().position(|it| it.0 == node).map(|at| self.tallies[at]);
+        tally(one).is_some_and(|it| it.fragments > 0) && tally(one) == tally(other)
+    }
+
     /// Whether only the tallies differ.
     pub fn has_nodes_of(&self, other: &Self) -> bool {
         (self.epoch, &self.nodes) == (other.epoch, &other.nodes)

@@ -229,10 +229,12 @@ impl Locations {
     }
 
     fn best_family(&self) -> Option<(usize, usize)> {
-        let surplus = |&(_, one): &(NodeId, Fragment)| {
-            let present = one.family().filter(|wanted| self.0.iter().any(|(_, it)| it == wanted));
-            Some((present.count().checked_sub(one.needed())?, one.needed()))
+        let surplus = |run: &[(NodeId, Fragment)]| {
+            let needed = run[0].1.needed();
+            let family = self.0.iter().filter(|(_, it)| it.needed() == needed);
+            let indices = family.fold(0_u16, |indices, (_, it)| indices | 1 << it.index());
+            Some(((indices.count_ones() as usize).checked_sub(needed)?, needed))
         };
-        self.0.iter().filter_map(surplus).max()
+        self.0.chunk_by(|one, next| one.1.needed() == next.1.needed()).filter_map(surplus).max()
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, story};
 use tokio::time::sleep;
 
 /// Each block is a session of its own, and five are written a second.
@@ -59,7 +59,7 @@ fn small_appends_to_sessions_of_many_groups_share_their_writes() {
             for agent in 0..8 {
                 let (cache, number) = (sim.cache(host(agent)), 8 * turn + agent as u64);
                 let session = cache.open(&format!("agent-{agent}")).await.unwrap();
-                session.append(vec![tensorkeel_simcluster::block(number, 256)]).await.unwrap();
+                session.append(vec![block(number, 256)]).await.unwrap();
             }
             sim.rest(3).await;
         };
@@ -68,6 +68,65 @@ fn small_appends_to_sessions_of_many_groups_share_their_writes() {
         let together = sim.work_during(turns(1, &|_| 7)).await.disk_written_bytes;
 
         assert!(2 * together <= apart, "{together} bytes against {apart}");
+        Ok(())
+    });
+}
+
+/// Each block is a small chunk of its own.
+async fn append_singly(sim: &Sim, session: &str, numbers: std::ops::Range<u64>) {
+    let session = sim.cache(0).open(session).await.unwrap();
+    for number in numbers {
+        session.append(vec![block(number, 64)]).await.unwrap();
+    }
+}
+
+#[test]
+fn small_appends_reach_the_drives_without_a_stream_and_outlast_their_host() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        append_singly(&sim, "agent", 0..1).await;
+        sim.rest(15).await;
+
+        let writing = async {
+            append_singly(&sim, "agent", 1..10).await;
+            sim.rest(3).await;
+        };
+        let work = sim.work_during(writing).await;
+        sim.lose_power(0);
+        sim.rest(5).await;
+
+        assert!(work.sent.get("stream").is_none_or(|it| it.bytes < 9 * 64), "{work}");
+        let (found, written) = (sim.cache(1).read("agent").await?, (0..10).map(|it| block(it, 64).1));
+        assert!(written.eq(found.iter().map(|it| it.data())));
+        Ok(())
+    });
+}
+
+#[test]
+fn neither_sound_writes_nor_a_busy_sessions_rewinds_have_holders_name_their_chunks_to_each_other() {
+    const CHUNKS: u64 = 1000;
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+        append_singly(&sim, "idle", 0..1).await;
+        sim.rest(15).await;
+        let idle = sim.work_during(sim.rest(20)).await;
+
+        let writing = async {
+            tokio::join!(sim.rest(20), append_singly(&sim, "idle", 1..CHUNKS));
+        };
+        // An open comes between the write of what a cut has left and its listing, so a census misses that chunk.
+        let rewinding = async {
+            for turn in 0..80 {
+                let (session, first) = (sim.cache(0).open("busy").await.unwrap(), CHUNKS + 2 * turn);
+                let (at, new) = (session.len() - u32::from(turn % 8 == 1), [first, first + 1]);
+                session.replace_from(at, Vec::from(new.map(|it| block(it, 64)))).await.unwrap();
+                sleep(Duration::from_millis(250)).await;
+            }
+        };
+        let busy = [sim.work_during(writing).await, sim.work_during(rewinding).await];
+
+        let added = busy.map(|it| it.sent["Fragments"].bytes.saturating_sub(idle.sent["Fragments"].bytes));
+        assert!(added.iter().all(|bytes| *bytes < 16 * CHUNKS), "{added:?} bytes would name every chunk");
         Ok(())
     });
 }

@@ -93,6 +93,8 @@ pub enum Channel {
     Fragments,
     /// What the directory still lists of those.
     Marks,
+    /// Fragments to keep that are too small to be worth a stream.
+    SmallWrites,
     /// Offers of spare copies.
     Spares,
     /// Requests to take over a shard or a session.

@@ -186,20 +186,21 @@ fn serve(holder: &Holder, buffers: &Pool, stream: &mut Stream) -> io::Result<()>
             .into_iter()
             .try_for_each(|id| send_fragment(stream, holder.read_start(id, len), Urgency::Turn)),
         Request::Write(puts, urgency, reason) if puts.len() <= MAX_ITEMS => {
-            let bytes = receive_bytes(
-                stream,
-                buffers,
-                puts.iter().map(|it| u64::from(it.stored.bytes)).sum(),
-                urgency,
-            )?;
-            let mut rest = slice(&bytes);
-            let part = |put: &Put| Vec::from_iter(rest.split_off(..put.stored.bytes as usize));
-            let parts: Vec<_> = puts.iter().map(part).collect();
-            stream.send(&holder.write(&puts, &parts, urgency, reason), urgency)
+            let bytes = receive_bytes(stream, buffers, bytes_in(&puts), urgency)?;
+            stream.send(&holder.write(&puts, &split(&puts, slice(&bytes)), urgency, reason), urgency)
         }
         Request::Check(id) => stream.send(&holder.read(id, Urgency::Background).is_some(), Urgency::Turn),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
+}
+
+pub(super) fn bytes_in(puts: &[Put]) -> u64 {
+    puts.iter().map(|it| u64::from(it.stored.bytes)).sum()
+}
+
+/// The part of `bytes` for each of `puts`.
+pub(super) fn split<'a>(puts: &[Put], mut bytes: &'a [u8]) -> Vec<Vec<&'a [u8]>> {
+    puts.iter().map(|put| Vec::from_iter(bytes.split_off(..put.stored.bytes as usize))).collect()
 }
 
 fn send_fragment(stream: &mut Stream, contents: Option<Contents>, urgency: Urgency) -> io::Result<()> {

@@ -29,6 +29,7 @@ mod planning;
 mod reader;
 mod reconciler;
 mod renewals;
+mod small_writes;
 mod states;
 mod wire;
 mod writer;
@@ -66,6 +67,7 @@ use self::planning::Planning;
 use self::reader::Reader;
 use self::reconciler::{Progress, Reconciler};
 use self::renewals::Renewals;
+use self::small_writes::SmallWrites;
 use self::states::States;
 use self::wire::Count;
 use self::writer::Writer;
@@ -130,7 +132,8 @@ impl Disks {
         let codes = if packs_fp8 { Codes::All } else { Codes::Bf16 };
         let groups =
             Groups::new(me, clock, codes, config.cache_stripe, config.upkeep.repair_after, directory.clone());
-        let placer = Placer::new(exchange.clone(), links.clone(), groups.clone());
+        let small_writes = SmallWrites::start(links.clone(), holder.clone());
+        let placer = Placer::new(exchange.clone(), small_writes, links.clone(), groups.clone());
         let locator = Locator::start(
             clock,
             groups.clone(),

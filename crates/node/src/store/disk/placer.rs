@@ -1,6 +1,7 @@
 //! Gets fragments onto a holder's drives, and remembers who could not take any.
 
 use std::cell::RefCell;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tracing::debug;
 
 use super::exchange::{Exchange, Payload};
 use super::groups::Groups;
+use super::small_writes::SmallWrites;
 use super::wire::{Message, Receipt, Refusal};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -26,6 +28,7 @@ const BACKOFF: Duration = Duration::from_secs(10);
 /// This node's writes to holders, itself included.
 pub(super) struct Placer {
     exchange: Exchange,
+    small_writes: SmallWrites,
     links: Rc<Links>,
     groups: Rc<Groups>,
     /// Each until when.
@@ -33,8 +36,13 @@ pub(super) struct Placer {
 }
 
 impl Placer {
-    pub(super) fn new(exchange: Exchange, links: Rc<Links>, groups: Rc<Groups>) -> Rc<Self> {
-        Rc::new(Self { exchange, links, groups, excluded: RefCell::default() })
+    pub(super) fn new(
+        exchange: Exchange,
+        small_writes: SmallWrites,
+        links: Rc<Links>,
+        groups: Rc<Groups>,
+    ) -> Rc<Self> {
+        Rc::new(Self { exchange, small_writes, links, groups, excluded: RefCell::default() })
     }
 
     /// Whether `node` has not failed a write lately, and is not known to be silent or without a drive.
@@ -55,7 +63,7 @@ impl Placer {
     /// Gives `payload` to `holder`.
     pub(super) async fn give(&self, payload: Arc<dyn Payload>, holder: NodeId, urgency: Urgency) -> Receipt {
         let receipt = tokio::select! {
-            written = self.exchange.write(holder, payload.clone(), urgency) => {
+            written = self.write(payload, holder, urgency) => {
                 written.inspect_err(|error| debug!(?holder, %error, "a write of fragments failed")).ok()
             }
             () = self.timed_out(holder) => None,
@@ -67,6 +75,21 @@ impl Placer {
             excluded.insert(holder, now + BACKOFF);
         }
         receipt
+    }
+
+    async fn write(
+        &self,
+        payload: Arc<dyn Payload>,
+        holder: NodeId,
+        urgency: Urgency,
+    ) -> io::Result<Receipt> {
+        let deadline = Instant::now() + 2 * MAX_PINGS * PING_INTERVAL;
+        if holder != self.links.id()
+            && let Some(receipt) = self.small_writes.write(holder, &*payload, urgency, deadline).await
+        {
+            return Ok(receipt);
+        }
+        self.exchange.write(holder, payload, urgency).await
     }
 
     /// Returns once `holder` is silent or too slow. It counts pings and not time, so that a pause of this node is not blamed on `holder`.

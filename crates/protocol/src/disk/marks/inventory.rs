@@ -4,6 +4,7 @@ mod claimants;
 mod eviction;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -47,7 +48,7 @@ pub struct Inventory {
     released: Vec<FragmentId>,
     released_aliases: Vec<(FragmentId, Stripe)>,
     evicted: BTreeSet<Slot>,
-    revived: BTreeSet<Stripe>,
+    revived: BTreeSet<(Stripe, ChunkId)>,
     touched: BTreeMap<ChunkId, RecordKey>,
 }
 
@@ -481,8 +482,8 @@ impl Inventory {
         std::mem::take(&mut self.evicted)
     }
 
-    /// The stripes of chunks that seemed about to be erased, and are listed after all. Repairs have passed them over.
-    pub fn take_revived(&mut self) -> BTreeSet<Stripe> {
+    /// The chunks that seemed about to be erased, and are listed after all. Repairs have passed them over.
+    pub fn take_revived(&mut self) -> BTreeSet<(Stripe, ChunkId)> {
         std::mem::take(&mut self.revived)
     }
 
@@ -494,8 +495,9 @@ impl Inventory {
     /// `chunk` has just been named by a mark or a claim.
     fn note_if_missed(&mut self, chunk: Fingerprint) {
         if self.doubts.get(&chunk).is_some_and(Doubt::is_missed) {
-            let stripes = Vec::from_iter(self.of_fingerprint(chunk).map(|(_, held)| held.stripe));
-            self.revived.extend(stripes);
+            let in_each_stripe = |(id, _): (&FragmentId, _)| self.stripes_of(*id).zip(repeat(id.chunk));
+            let revived = Vec::from_iter(self.of_fingerprint(chunk).flat_map(in_each_stripe));
+            self.revived.extend(revived);
         }
     }
 

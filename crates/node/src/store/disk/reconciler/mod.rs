@@ -113,7 +113,8 @@ impl Reconciler {
         loop {
             let (began, outlines) = (self.groups.clock.now(), self.outlines());
             let demanded = self.progress.demanded.borrow().clone();
-            self.holder.change(Inventory::take_revived).union(&demanded).for_each(|it| passes.forget(*it));
+            demanded.iter().for_each(|it| passes.forget(*it));
+            passes.revive(self.holder.change(Inventory::take_revived));
             let (fresh_marks, left, refusals, written, writes) = Default::default();
             let next_look = Cell::new(Some(Instant::now() + uninterrupted));
             let pass = Pass {
@@ -266,6 +267,11 @@ impl Reconciler {
                 continue;
             };
             let next = places[(own + 1) % places.len()];
+            // A check comes later than the next reports do, so the tallies count these chunks.
+            if pass.outlines.get(&stripe).is_some_and(|it| it.are_even(self.groups.me, next.0)) {
+                doubtful.extend(chunks.into_iter().filter(|(_, it)| it.own != [places[own].1]));
+                continue;
+            }
             let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
             let is_right =
                 |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);

@@ -366,7 +366,7 @@ fn a_chunk_that_a_census_has_missed_calls_for_a_repair_once_it_is_marked_or_clai
             _ = world.rounds(1)
         }
 
-        assert_eq!(world.holder.take_revived(), [stored(0).stripe].into());
+        assert_eq!(world.holder.take_revived(), [(stored(0).stripe, stored(0).id.chunk)].into());
     }
 }
 
