@@ -177,7 +177,8 @@ impl<W> Gate<W> {
         if now.since(self.generation.1) >= SEAT_AGE {
             (self.generation, self.seated) = ((self.generation.0 + 1, now), [0, self.seated[0]]);
         }
-        let (is_strained, calls) = (self.strain.tick(now, due, trips), self.under_way + self.waiting.len());
+        let is_strained = self.strain.tick(now, due, trips, self.under_way > 0);
+        let calls = self.under_way + self.waiting.len();
         let has_room = !is_strained && self.waiting.is_empty();
         self.pressure.observe(now, calls, has_room);
         let (is_wanted, seated) = (self.cutoff.is_some() || self.pressure.is_growing(now), self.seated());

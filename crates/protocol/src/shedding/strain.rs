@@ -33,20 +33,25 @@ impl RoundTrips {
 pub(super) struct Strain {
     seen: RoundTrips,
     late: Option<Time>,
+    was_slow: bool,
 }
 
 impl Strain {
     pub(super) fn new(seen: RoundTrips) -> Self {
-        Self { seen, late: None }
+        Self { seen, late: None, was_slow: false }
     }
 
     /// Whether most round trips since the last tick were slow, for want of processors. This tick was due at `due`.
-    pub(super) fn tick(&mut self, now: Time, due: Time, trips: RoundTrips) -> bool {
+    ///
+    /// Starved nodes answer in spurts. So if none has ended, and the engine `is_waiting` for some, the last ones still count.
+    pub(super) fn tick(&mut self, now: Time, due: Time, trips: RoundTrips, is_waiting: bool) -> bool {
         if now.since(due) >= LATE {
             self.late = Some(now);
         }
         let seen = std::mem::replace(&mut self.seen, trips);
-        trips.slow - seen.slow > trips.prompt - seen.prompt
-            && self.late.is_some_and(|at| now.since(at) < LATE_FOR)
+        if trips != seen || !is_waiting {
+            self.was_slow = trips.slow - seen.slow > trips.prompt - seen.prompt;
+        }
+        self.was_slow && self.late.is_some_and(|at| now.since(at) < LATE_FOR)
     }
 }

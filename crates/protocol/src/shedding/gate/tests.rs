@@ -186,6 +186,25 @@ fn overload_by_sessions_is_shed_although_each_has_only_one_call() {
 }
 
 #[test]
+fn overload_is_shed_although_starved_owners_answer_in_spurts() {
+    let mut model = Model::new();
+
+    // Most sessions are waiting at once, and ten more join them each second.
+    for _ in 0..20 {
+        for (is_paused, millis) in [(true, 400), (false, 100)] {
+            model.is_paused = is_paused;
+            model.run(millis, |model| {
+                (200 + model.now.0.as_millis() as usize / 100).saturating_sub(model.calls())
+            });
+        }
+    }
+
+    assert!(!model.shed.is_empty());
+    model.run(5000, |_| 0);
+    assert!(model.gate.is_idle());
+}
+
+#[test]
 fn a_call_that_is_stuck_gives_up_its_seat() {
     let mut model = Model::new();
     model.run(4000, |_| 3 * CAPACITY);
