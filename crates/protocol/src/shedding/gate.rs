@@ -14,7 +14,7 @@ use tensorkeel_core::engine::Rank;
 
 use super::cutoff::Cutoff;
 use super::pressure::Pressure;
-use super::strain::{RoundTrips, Strain};
+use super::strain::{Delay, RoundTrips, Strain};
 use crate::Time;
 
 /// The time between two calls of [`Gate::tick`].
@@ -177,9 +177,11 @@ impl<W> Gate<W> {
         if now.since(self.generation.1) >= SEAT_AGE {
             (self.generation, self.seated) = ((self.generation.0 + 1, now), [0, self.seated[0]]);
         }
-        let is_strained = self.strain.tick(now, due, trips, self.under_way > 0);
+        let delay = self.strain.tick(now, due, trips, self.under_way > 0);
         let calls = self.under_way + self.waiting.len();
-        let has_room = !is_strained && self.waiting.is_empty();
+        let has_room = delay < Delay::Slow && self.waiting.is_empty();
+        // Once some conversations are shed anyway, the others must be quick enough to catch up.
+        let is_strained = delay >= if self.cutoff.is_some() { Delay::Queued } else { Delay::Slow };
         self.pressure.observe(now, calls, has_room);
         let (is_wanted, seated) = (self.cutoff.is_some() || self.pressure.is_growing(now), self.seated());
         self.window = match self.window {
