@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::Rank;
 
-/// For each such span that the first call in the queue has waited, a tick takes this part of the share away.
-const PROMPT: Duration = Duration::from_millis(100);
-const FALL: f64 = 0.007;
-/// What a tick adds to the share while calls wait less than that,
+use super::strain::QUEUED;
+
+/// Once the first call in the queue has waited for [`QUEUED`], a tick takes this part of the share away,
+const FALL: f64 = 0.01;
+/// and this much more for each second of that wait.
+const FALL_PER_S: f64 = 0.07;
+/// What a tick adds to the share while calls wait less,
 const CREEP: f64 = 0.001;
 /// and while none waits and processors are not short.
 const RISE: f64 = 0.003;
@@ -39,8 +42,8 @@ impl Cutoff {
     /// `None` once all ranks are served again.
     pub(super) fn tick(mut self, longest_wait: Duration, has_room: bool) -> Option<Self> {
         self.calm_ticks = if has_room { self.calm_ticks + 1 } else { 0 };
-        if longest_wait >= PROMPT {
-            self.share *= 1.0 - FALL * longest_wait.div_duration_f64(PROMPT);
+        if longest_wait >= QUEUED {
+            self.share *= 1.0 - FALL - FALL_PER_S * longest_wait.as_secs_f64();
         } else if has_room {
             let spurt = self.calm_ticks.saturating_sub(CALM_TICKS);
             self.share += RISE + f64::from(spurt) * SPURT;

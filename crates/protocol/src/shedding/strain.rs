@@ -11,7 +11,7 @@ use crate::Time;
 /// A round trip that takes longer is slow. A turn that changes its host makes half a dozen.
 const SLOW: Duration = Duration::from_millis(40);
 /// One that takes longer has queued. That costs a busy session nothing until its turns come as fast as they end.
-const QUEUED: Duration = SLOW.checked_div(4).unwrap();
+pub(super) const QUEUED: Duration = SLOW.checked_div(4).unwrap();
 /// A timer that fires this late shows a busy or a starved thread,
 const LATE: Duration = Duration::from_millis(3);
 /// and counts for this long.
