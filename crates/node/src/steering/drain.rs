@@ -33,6 +33,8 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
 const SESSIONS_AT_ONCE: usize = 8;
 /// How many nodes are tried for one thing in one pass.
 const MAX_TRIES: usize = 8;
+/// How many nodes share the sessions of one pass. If each session chose among all, each would make several new links.
+const FAVOURED_TARGETS: usize = 32;
 /// A stop takes no longer than this, apart from last copies of weights. Kubernetes allows 30 s by default.
 const STOP_TIME: Duration = Duration::from_secs(25);
 /// Nor does it wait longer than this for anything further to be handed over.
@@ -260,7 +262,8 @@ impl Drain {
     }
 
     async fn hand_over_sessions(&self) -> Result<()> {
-        let handovers = stream::iter(self.owed()).map(|session| self.hand_over(session));
+        let favoured = HashSet::from_iter(self.survey.targets().into_iter().take(FAVOURED_TARGETS));
+        let handovers = stream::iter(self.owed()).map(|session| self.hand_over(session, &favoured));
         let outcomes = handovers.buffer_unordered(SESSIONS_AT_ONCE);
         outcomes.fold(Ok(()), async |first, outcome| first.and(outcome)).await
     }
@@ -272,7 +275,7 @@ impl Drain {
         [self.sessions.irreplaceable(), spares].concat()
     }
 
-    async fn hand_over(&self, id: SessionId) -> Result<()> {
+    async fn hand_over(&self, id: SessionId, favoured: &HashSet<NodeId>) -> Result<()> {
         // A session can be recomputed and saved weights cannot, so they have the link first.
         if self.saves.is_handing_over() || self.is_mere_spare(&id, None).await {
             return Ok(());
@@ -296,7 +299,8 @@ impl Drain {
             (*node == session.home, holder.map(|holder| holder.blocks))
         };
         let mut targets = self.survey.targets();
-        targets.sort_by_key(|target| std::cmp::Reverse(held(target)));
+        let is_favoured = |node: &NodeId| favoured.contains(node) && !self.directory.seems_dead(*node);
+        targets.sort_by_cached_key(|target| std::cmp::Reverse((held(target), is_favoured(target))));
         if session.home == self.me {
             self.prefer_capacity(&mut targets, self.sessions.bytes(&id)).await;
         }

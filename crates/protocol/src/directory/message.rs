@@ -56,8 +56,8 @@ pub enum Message {
     Refused(RequestId),
     /// To a holder.
     Notice(Notice),
-    /// Which configuration covers this slot?
-    Locate(Slot),
+    /// Which configuration covers this slot? It is answered only if that has a later epoch than this.
+    Locate(Slot, u64),
     /// This configuration has been issued.
     Issued(ShardConfig),
 

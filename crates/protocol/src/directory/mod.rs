@@ -478,10 +478,10 @@ impl Directory {
             Message::Reply { id, token, reply } => {
                 self.requester.replied(now, &self.topology, id, token, reply, &mut self.out)
             }
-            Message::Refused(id) => self.requester.refused(id),
+            Message::Refused(id) => self.requester.refused(now, id),
             Message::Notice(notice) => self.out.act(Action::Notice(notice)),
-            Message::Locate(slot) => {
-                if let Some(config) = self.topology.shard_at(slot) {
+            Message::Locate(slot, known) => {
+                if let Some(config) = self.topology.shard_at(slot).filter(|it| it.token.epoch > known) {
                     self.out.send(from, Message::Issued(config.clone()));
                 }
             }
@@ -560,7 +560,7 @@ impl Directory {
             }
             Message::Lacks(replica, has) => self.succession.lacks(from, replica, has, &mut self.out),
             Message::Stage(config, _) | Message::StageFrom(config, ..) | Message::StageBare(config) => {
-                self.route(now, from, Message::Locate(config.shard.0))
+                self.route(now, from, Message::Locate(config.shard.0, 0))
             }
             Message::Staged(replica) => self.succession.staged(from, replica, &mut self.out),
             Message::Part(id, index, part) => self.take_part(now, from, (id, index, part)),
@@ -577,7 +577,7 @@ impl Directory {
         self.leases.renewed(now, from);
         if let Part::Begin(Subject::Stage(config), _) = &part.2 {
             if self.topology.is_obsolete(config) {
-                self.route(now, from, Message::Locate(config.shard.0));
+                self.route(now, from, Message::Locate(config.shard.0, 0));
             } else if self.replicas.get(config.into()).is_some() {
                 self.out.send(from, Message::Staged(config.into()));
             }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Token};
 
-use super::Topology;
 use super::message::{Action, Message, Outbox};
 use super::patience::Patience;
+use super::{TICKS_PER_TERM, Topology};
 use crate::state::{Command, Reply, RequestId, Verdict};
 use crate::{Safeguard, Time};
 
@@ -54,13 +54,15 @@ struct Request {
     submitted: Time,
     /// When it was last sent, unless that copy is known to have come to nothing.
     in_flight_since: Option<Time>,
+    /// It is not repeated before this, unless its shard changes hands.
+    held_until: Time,
     /// A refusal speaks only for one copy: another may have been logged, or duplicated on the way.
     ever_sent: bool,
     /// The only generation in which it may take effect: the first whose owner it may have reached.
     generation: Option<u32>,
 }
 
-/// A shard that left a request waiting for a term, and has neither answered nor changed hands since.
+/// A shard that left a request waiting for a term, or for less under load, and has neither answered nor changed hands since.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 struct Stall {
     since: Time,
@@ -89,6 +91,7 @@ impl Requester {
             command,
             submitted: now,
             in_flight_since: None,
+            held_until: now,
             ever_sent: false,
             generation: None,
         };
@@ -152,8 +155,10 @@ impl Requester {
         }
     }
 
-    pub(super) fn refused(&mut self, id: RequestId) {
+    /// An owner refuses when its log is full or its backups are late, so each repeat waits longer than the last.
+    pub(super) fn refused(&mut self, now: Time, id: RequestId) {
         if let Some(request) = self.open.get_mut(&id) {
+            request.held_until = now + (now.since(request.submitted) / 2).min(self.patience.term());
             request.in_flight_since = None;
             request.ever_sent &= Safeguard::DoubtAfterRefusal.is_on();
         }
@@ -184,7 +189,7 @@ impl Requester {
             let near = topology.shard_near(request.slot).filter(|_| silence >= term / 2);
             if let Some(lower) = near.filter(|config| !config.covers(request.slot)) {
                 // Whoever split the shard knows of both halves.
-                out.send(lower.owner, Message::Locate(request.slot));
+                out.send(lower.owner, Message::Locate(request.slot, 0));
             } else if let Some(config) = near {
                 let (.., due) = troubled.entry(config.shard).or_insert((
                     config,
@@ -192,27 +197,33 @@ impl Requester {
                     request.submitted,
                     Vec::new(),
                 ));
-                due.extend((silence >= term * RESEND_TERMS).then_some(id));
+                due.extend((silence >= term * RESEND_TERMS && now >= request.held_until).then_some(id));
             }
         }
+        // If answers are usually late, or many owners are at once, the cause is load, and questions would keep it up.
+        let owners = BTreeSet::from_iter(troubled.values().map(|(config, ..)| config.owner));
+        let others = owners.len().saturating_sub(1) as u32;
+        let least_pause = (term - self.term) / 2 + self.term / TICKS_PER_TERM * others;
         for (config, slot, since, due) in troubled.into_values() {
-            if self.take_turn_to_ask(now, config.shard, since) {
-                config.backups.iter().for_each(|backup| out.send(*backup, Message::Locate(slot)));
+            if self.take_turn_to_ask(now, config.shard, since, least_pause) {
+                let question = Message::Locate(slot, config.token.epoch);
+                config.backups.iter().for_each(|backup| out.send(*backup, question.clone()));
             }
             self.send(now, topology, config, &due, out);
         }
     }
 
     /// Whether to ask now about `shard`, whose oldest unanswered request was submitted at `since`.
-    fn take_turn_to_ask(&mut self, now: Time, shard: ShardId, since: Time) -> bool {
-        if now.since(since) >= self.term {
+    fn take_turn_to_ask(&mut self, now: Time, shard: ShardId, since: Time, least_pause: Duration) -> bool {
+        if now.since(since) >= self.term || !least_pause.is_zero() {
             self.stalls.entry(shard).or_insert(Stall { since, ask_at: now });
         }
         let Some(stall) = self.stalls.get_mut(&shard) else { return true };
         let is_due = stall.ask_at <= now;
         if is_due {
             let overdue = now.since(stall.since + self.term * EAGER_TERMS);
-            stall.ask_at = now + (overdue / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS);
+            stall.ask_at =
+                now + (overdue / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS).max(least_pause);
         }
         is_due
     }
@@ -319,7 +330,7 @@ mod tests {
             requester.close(id);
             out.actions
                 .drain(..)
-                .filter(|action| matches!(action, Action::Send(_, Message::Locate(_))))
+                .filter(|action| matches!(action, Action::Send(_, Message::Locate(..))))
                 .count()
         };
 
