@@ -59,7 +59,9 @@ impl Stream {
         let mut offset = range.start;
         while offset < range.end {
             let len = ((range.end - offset) as usize).min(self.rail.outbound.piece_bytes());
-            self.pay_out(len, urgency, |socket, left| Ok(sendfile(socket, file, Some(&mut offset), left)?))?;
+            self.pay_out(len, urgency, |left| {
+                self.await_progress(|socket| Ok(sendfile(socket, file, Some(&mut offset), left)?))
+            })?;
         }
         Ok(())
     }

@@ -491,9 +491,19 @@ mod tests {
         assert_eq!([before, after].map(|it| it.unwrap_err().kind()), [io::ErrorKind::ConnectionReset; 2]);
     }
 
-    /// Expected to fail: `docs/known-issues.md` lists it.
     #[tokio::test]
-    #[should_panic(expected = "the write waited out its timeout")]
+    async fn a_write_to_a_callee_that_only_does_not_read_waits_out_its_timeout() {
+        let story = |streams: Streams, callee| {
+            let mut stream = streams.connect(callee, Service::Chunks)?;
+            echo(&mut stream, 0)?;
+            stream.send(&u8::MAX, Urgency::Turn)?;
+            stream.set_timeout(Duration::from_secs(4))?;
+            io::Result::Ok(stream.write_all(&vec![0; 256 << 20], Urgency::Turn))
+        };
+        assert_eq!(with_callee(story).await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test]
     async fn a_write_to_a_forgotten_stream_breaks_before_its_timeout() {
         let story = |streams: Streams, callee| {
             let mut stream = streams.connect(callee, Service::Chunks)?;

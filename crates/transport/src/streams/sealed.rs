@@ -86,7 +86,7 @@ impl Sealed {
     }
 
     /// As [`Write::write_vectored`].
-    pub(super) fn write(&mut self, mut socket: &TcpStream, parts: &[IoSlice]) -> io::Result<usize> {
+    pub(super) fn write(&mut self, mut socket: impl Write, parts: &[IoSlice]) -> io::Result<usize> {
         let count = parts.iter().map(|part| part.len()).sum::<usize>().min(BATCH_BYTES);
         BATCH.with_borrow_mut(|batch| {
             let len = batch.len().max(count + SEALS_BYTES);

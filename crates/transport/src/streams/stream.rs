@@ -29,7 +29,7 @@ use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a stream that an injected partition has stalled looks again.
 const STALL_CHECK: Duration = Duration::from_millis(5);
-/// A read that waits looks at least this often at whether the network still carries its connection.
+/// A read or write that waits looks at least this often at whether the network still carries its connection.
 const PATH_CHECK: Duration = Duration::from_millis(500);
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
@@ -203,7 +203,7 @@ impl Stream {
     pub fn set_timeout(&mut self, timeout: Duration) -> io::Result<()> {
         if timeout != self.timeout {
             self.wire.socket.set_read_timeout(Some(timeout / waits_in(timeout)))?;
-            self.wire.socket.set_write_timeout(Some(timeout))?;
+            self.wire.socket.set_write_timeout(Some(timeout / waits_in(timeout)))?;
             self.timeout = timeout;
         }
         Ok(())
@@ -254,7 +254,7 @@ impl Stream {
             return outcome;
         }
         let len = buffer.len().min(self.rail.inbound.piece_bytes());
-        let outcome = self.await_bytes(|mut socket| match self.cipher() {
+        let outcome = self.await_progress(|mut socket| match self.cipher() {
             Some(cipher) => cipher.borrow_mut().read(socket, &mut buffer[..len]),
             None => socket.read(&mut buffer[..len]),
         });
@@ -321,10 +321,10 @@ impl Stream {
     }
 
     fn write_piece(&self, mut piece: &mut [IoSlice], len: usize, urgency: Urgency) -> io::Result<()> {
-        self.pay_out(len, urgency, |mut socket, _| {
+        self.pay_out(len, urgency, |_| {
             let written = match self.cipher() {
-                Some(cipher) => cipher.borrow_mut().write(socket, piece),
-                None => socket.write_vectored(piece),
+                Some(cipher) => cipher.borrow_mut().write(ProbingWriter(self), piece),
+                None => ProbingWriter(self).write_vectored(piece),
             };
             written.inspect(|&count| IoSlice::advance_slices(&mut piece, count))
         })
@@ -335,12 +335,12 @@ impl Stream {
         &self,
         mut len: usize,
         urgency: Urgency,
-        mut write: impl FnMut(&TcpStream, usize) -> io::Result<usize>,
+        mut write: impl FnMut(usize) -> io::Result<usize>,
     ) -> io::Result<()> {
         self.pass(&self.rail.outbound, len, urgency);
         while len > 0 {
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
-            let count = self.transfer(|socket| write(socket, len))?;
+            let count = write(len)?;
             self.endpoint.sent_bytes.fetch_add(count as u64, Ordering::Relaxed);
             len -= count;
         }
@@ -428,12 +428,15 @@ impl Stream {
         Some(Self { wire: Arc::new(wire), express: false, began: None, tenancy: None, ..self })
     }
 
-    /// Repeats `read` until the timeout is up. A firewall may forget one connection while all the others work, so
+    /// Repeats `call` until the timeout is up. A firewall may forget one connection while all the others work, so
     /// nobody but the stream itself can notice that.
-    fn await_bytes(&self, mut read: impl FnMut(&TcpStream) -> io::Result<usize>) -> io::Result<usize> {
+    pub(super) fn await_progress(
+        &self,
+        mut call: impl FnMut(&TcpStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
         let (socket, mut is_probing) = (&self.wire.socket, false);
         for _ in 0..waits_in(self.timeout) {
-            match self.transfer(&mut read) {
+            match self.transfer(&mut call) {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut && error.raw_os_error().is_none() => {}
                 Ok(count) if is_probing => return socket::set_probing(socket, false).map(|()| count),
                 outcome => return outcome,
@@ -485,6 +488,25 @@ impl Stream {
     }
 }
 
+/// A stream's socket, on which each write [awaits progress](Stream::await_progress).
+///
+/// It lies below the cipher, because bytes that have been sealed cannot be offered to that again.
+struct ProbingWriter<'a>(&'a Stream);
+
+impl Write for ProbingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.await_progress(|mut socket| socket.write(bytes))
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        self.0.await_progress(|mut socket| socket.write_vectored(parts))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Canceller {
     /// Makes the stream's current and later calls fail with `ConnectionAborted`. It does not block.
     pub fn cancel(&self) {
@@ -504,7 +526,7 @@ fn purpose(service: Service, via: Option<NodeId>, is_framed: bool) -> Purpose {
     }
 }
 
-/// Into how many equal waits a read's `timeout` is cut.
+/// Into how many equal waits a `timeout` is cut.
 fn waits_in(timeout: Duration) -> u32 {
     u32::try_from(timeout.as_nanos().div_ceil(PATH_CHECK.as_nanos())).unwrap_or(u32::MAX).max(1)
 }
