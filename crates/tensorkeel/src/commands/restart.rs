@@ -21,6 +21,8 @@ use crate::output::{Output, counted};
 use crate::target::{CONCURRENT_PROBES, HostsTarget, NodeTarget};
 
 const POLL: Duration = Duration::from_millis(250);
+/// After a start or a join, nodes that run are not ready for moments, while shards move and weights get their copies.
+const SETTLING: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -46,7 +48,8 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         steps.entry(step).or_default().push(member);
     }
     // One that is down already would be missing together with each rack.
-    if let Some(trouble) = trouble(&client, &Vec::from_iter(&members), false).await {
+    let settled_by = Instant::now() + SETTLING.min(args.step_timeout);
+    if let Some(trouble) = lasting_trouble(&client, &Vec::from_iter(&members), false, settled_by).await {
         bail!("{trouble}, so nothing was restarted. Wait for it, or start or forget it");
     }
     for (done, (step, members)) in steps.iter().enumerate() {
@@ -80,11 +83,23 @@ async fn restart(
     };
     let outcomes = timeout_at(deadline, join_all(members.iter().map(run))).await;
     outcomes.ok().context("a command has not ended in time")?.into_iter().collect::<anyhow::Result<()>>()?;
-    while let Some(trouble) = trouble(client, members, true).await {
-        ensure!(Instant::now() < deadline, "{trouble}");
+    lasting_trouble(client, members, true, deadline).await.map_or(Ok(()), |trouble| bail!(trouble))
+}
+
+/// Waits until there is no [`trouble`], or else gives the one that is left at `deadline`.
+async fn lasting_trouble(
+    client: &Client,
+    members: &[&Member],
+    must_be_new: bool,
+    deadline: Instant,
+) -> Option<String> {
+    loop {
+        let trouble = trouble(client, members, must_be_new).await?;
+        if Instant::now() >= deadline {
+            return Some(trouble);
+        }
         sleep(POLL).await;
     }
-    Ok(())
 }
 
 /// Why the next rack must wait for one of `members`. If they `must_be_new`, the same process as before will not do.

@@ -69,6 +69,22 @@ async fn a_restart_goes_a_rack_at_a_time_and_stops_at_one_that_does_not_come_bac
 }
 
 #[tokio::test]
+async fn a_restart_waits_for_a_node_that_is_starting_and_refuses_beside_one_that_stays_down() -> Result<()> {
+    let cluster = in_racks().await?;
+    cluster.kill(4).await?;
+    let refusal = cluster.command(0, &["restart", "--with=false", "--step-timeout=1s"]).await?;
+    assert!(refusal["error"].to_string().contains("nothing was restarted"), "{refusal}");
+
+    let start = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        anyhow::Ok(cluster.restart(4, Disk::Same).await?)
+    };
+    let (report, ()) = tokio::try_join!(cluster.command(0, &["restart", "--with=false"]), start)?;
+    assert!(report["error"].to_string().contains("stopped at rack a"), "{report}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_node_that_has_expired_joins_again_by_itself() -> Result<()> {
     let mut options = options(4);
     options.node_args.push("--expire-after=1s".into());
