@@ -131,7 +131,7 @@ Each had the fixes that were known by then. The first is of the check as it was 
 | 18003, six times | `--memory snug` | 383 s | 228,397 | 209 | 153, 148, 317, 47, 11 and 22 missed hits |
 | 18011 | `--memory snug --disks large` | 210 s | 92,386 | 68 | 0 |
 
-[docs/checks.md](../docs/checks.md#the-last-long-runs) has the last ones. Three faults were also planted in the node, and each was reported in a run of under 30 s of load: an erasure that writes nothing,
+[docs/checks.md](runs-of-the-checks.md#the-last-long-runs) has the last ones. Three faults were also planted in the node, and each was reported in a run of under 30 s of load: an erasure that writes nothing,
 hints that are sent after 1.6 s, and a loser that is told that it has won.
 
 ### A second reading of the tests that changed with the store
@@ -284,7 +284,7 @@ Two or three ran side by side on eight cores, in the development profile, for 18
 | 21514 | `roomy --disks large --secure` | 139,218 | 53 | 198 | 0 |
 | 21516 | `--disks full` | 274,059 | 93 | 270 | 0 |
 
-[The checks' page](../docs/checks.md#the-last-long-runs) has the runs after the last fix.
+[The checks' page](runs-of-the-checks.md#the-last-long-runs) has the runs after the last fix.
 The simulator failed none of 56,000 new seeds (from 21000000, 21100000 and 21300000), nor of 24,000 with `--memory` (from 21200000 and 21400000).
 
 ### A second reading of the tests that changed since 15cabc5
@@ -498,7 +498,7 @@ The last 5,200 seeds were run again, since the abort hid their verdicts. No othe
 ## 04f3b44
 
 These ran on virtual machines of 8 cores, two at a time but for 36005. `roomy` had `--rate 500`, and `snug` 300. Each seed was run once, and none failed.
-[The checks' page](../docs/checks.md#the-last-long-runs) has the hour, seed 36001. [A run on separate machines](runs-on-separate-machines.md#with-the-fix-at-04f3b44) repeats the fault that this commit fixes.
+[The checks' page](runs-of-the-checks.md#the-last-long-runs) has the hour, seed 36001. [A run on separate machines](runs-on-separate-machines.md#with-the-fix-at-04f3b44) repeats the fault that this commit fixes.
 
 | seed | flags | seconds | operations | faults | violations |
 |---|---|---|---|---|---|

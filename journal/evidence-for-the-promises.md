@@ -21,7 +21,7 @@ The simulator runs the node's own decisions about shards, copies, appends, moves
 
 ## Evidence from real clusters
 
-`tensorkeel check` runs load and faults on five nodes and three etcd members; [checks.md](../docs/checks.md) lists each guarantee with its check. [The runs on the final code](../docs/checks.md#the-last-long-runs)
+`tensorkeel check` runs load and faults on five nodes and three etcd members; [checks.md](../docs/checks.md) lists each guarantee with its check. [The runs on the final code](runs-of-the-checks.md#the-last-long-runs)
 are there too. These are all the earlier campaigns, in order, each on one overloaded machine. The first two were not clean. Those after their fixes had new seeds and no violation, and from the
 fourth on the checker is stricter. On 8fee6b2, that makes **20 runs, 92 minutes, 10.8 million operations and 2,517 faults**.
 

@@ -1,0 +1,57 @@
+# Runs of the checks
+
+## The last check
+
+Someone who wrote none of the fixes recorded 2.5 million calls in 18 runs with 209 faults, and judged them with a checker that knows only the documents and the Python package.
+The build was f404d647, the last change to any code. Every node was a process in a network namespace of its own, on a machine that was starved at times.
+
+| runs | outcome |
+|---|---|
+| 15 | No violation |
+| 2 | A [known issue](../docs/known-issues.md): a handover during an outage of etcd |
+| 1 | Turns fell back on a host that was cut from both others. The checker expected a relay, for which there was no third host |
+
+Sixty runs of two earlier builds, a4707410 and 88a85920, made 9.3 million calls with 710 faults. Three of them met that known issue. Two of those also lost sessions' blocks from nearly full memory, and one had a miss that has not been explained.
+The checker judges about a third of the promises, and none of the engines' adapters.
+Testers who aimed at single parts found what it did not, such as wrong tokens after a reload of weights, a losing put that was served, and forks that were freed with their blocks. Some cases of [the last](bugs/crash-frees-a-fork.md) are still open.
+
+None of these runs had a wrong byte or lost weights. Earlier builds did: reviews of f5a7baf found wrong lists, freed blocks that came back and lost versions, all while `tensorkeel check` passed.
+Each has a file `bugs/NAME.md` in [the journal](README.md), and [the judge has been tightened](bugs/judge-excuses-too-much.md).
+
+These ran once each on a4707410, before the last thirty or so fixes, on a loaded machine. None had a wrong block.
+
+| | outcome |
+|---|---|
+| `tensorkeel check`, nine profiles of two minutes | No violation in 1,991,745 operations with 376 faults |
+| The simulator, 225,000 seeds | One failed, on [a bug of its checker](bugs/simulator-judges-a-drive-before-its-sweep.md) |
+| `rollout`, `harbor-losses`, and `harbor --by-keys` three times | No turn failed |
+| `workday` and `workday-faults` at a quarter of their size, and `turns-rolling` at half | No turn failed |
+| `harbor` | **67,505 of 479,463 turns failed**, with half of the processors that it needs. None did at 0.3 of its load |
+| The soak with disks | [**Failed**](bugs/soak-with-disks-grows.md) |
+
+## The last long runs
+
+These runs are of 04f3b44, with new seeds, by someone who wrote none of it. [The journal](bugs-found-by-checking.md#04f3b44) has the details, and all earlier runs.
+
+| `tensorkeel check`, 10 minutes each | operations | faults | violations |
+|---|---|---|---|
+| `--secure --disks large`, for an hour | 15,651,315 | 1,137 | 0 |
+| `--secure` | 2,567,204 | 398 | 0 |
+| `--secure --disks full` | 2,612,771 | 263 | 0 |
+| `--disks slow` | 1,502,909 | 169 | 0 |
+| `--memory roomy --disks large` | 489,190 | 165 | 0 |
+| `--memory snug` | 396,297 | 475 | 0 |
+
+140,000 seeds of the simulator passed. So did the soak without disks, and 488,715 calls [on separate machines](../docs/separate-machines.md#partitions-with-every-call-judged).
+
+One change to eviction came later (c84a710), and its author repeated only part of this. `--secure --disks large`, `roomy` and `snug` ran for 15 to 18 minutes each, with no violation in 5,965,156 operations, and 100,000 seeds of the simulator passed.
+
+**These failures of those runs are still open.** None gave a wrong byte or lost weights. See [all known issues](../docs/known-issues.md).
+
+- **On starved processors, a SIGTERM can cost a miss by keys.** `--memory snug --disks large` missed one or two owed hits in [three runs of thirteen](bugs/snug-drives-miss-after-a-drain.md), none of them after a drain.
+- **The soak with disks fails.** A node's heap rose by 4.8%, where 3% is allowed. That [has been mended](bugs/soak-with-disks-grows.md), as far as 16 hosts show, but etcd's keys now grow.
+- The soak without disks failed once in its last three runs. A node's descriptors rose in steps, by 3.2%. That is only partly explained.
+- On starved processors, `--memory snug` can miss blocks, because a nearly full host [evicts a session that could have moved](shedding.md#with-disks-and-on-starved-processors). Two runs there also had turns that fell back with no cause on record.
+
+The checks before this one found an owner that went on alone and lost lists, and a race between two puts. Both are fixed.
+An hour of eedd9e1 reported 3 violations in 14,943,308 operations. [The check had used the same keys for two things](bugs-found-by-checking.md#the-hour-failed-on-the-checks-own-keys), and the node's answers were right.
