@@ -3,16 +3,64 @@
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Unless a file says otherwise, its
 figures come from a busy machine, and only those taken side by side can be compared. [The second round, in one page](second-round.md) lists its decisions with their commits.
 
-| about | files |
-|---|---|
-| the main job | [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md) |
-| the directory | [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [gray failures](gray-failures.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [chains](chains.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md) |
-| memory | [one store](one-store.md), [the allocator](arena-allocator.md), [slabs or extents](slabs-or-extents.md), [page faults](page-faults.md), [waiting for room](waiting-for-room.md), [closing holes](closing-holes.md), [short of memory](short-of-memory.md), [evicting put blocks](evicting-put-blocks.md) |
-| disks | [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md) |
-| engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md) |
-| weights | [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md) |
-| the network | [links and rates](links-and-rates.md), [several cards](rails.md), [packing bf16](packing.md), [fp8, and cheaper packing](packing-fp8.md), [staging copies](staging-copies.md), [RDMA](rdma.md), [dead links](dead-links.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
-| operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md) |
-| testing | [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md) |
-| figures | [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md) |
-| bugs | each that the last two rounds met has a file named `bugs/NAME.md`. Earlier ones were found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md) |
+## The main job
+
+Decisions: [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md).
+
+**What its bugs taught.** A slow answer that is taken for "absent" adds load, and [can be wrong](bugs/branch-lets-a-losing-put-win.md). Work on the control thread must be paced, or [heartbeats queue behind it](bugs/resolve-flood-freezes-the-node.md).
+
+## The directory
+
+Decisions: [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [gray failures](gray-failures.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [chains](chains.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md).
+
+**What its bugs taught.** Silence and refused connections prove nothing, about [a backup](bugs/lone-owner-loses-lists.md) or [a holder](bugs/one-reset-destroys-a-living-chain.md). A call that destroys must [name the exact life of its target](bugs/cancelled-free-hits-later-session.md). Hints that are pushed once get lost, so derive them from the records.
+
+## Memory
+
+Decisions: [one store](one-store.md), [the allocator](arena-allocator.md), [slabs or extents](slabs-or-extents.md), [page faults](page-faults.md), [waiting for room](waiting-for-room.md), [closing holes](closing-holes.md), [short of memory](short-of-memory.md), [evicting put blocks](evicting-put-blocks.md).
+
+**What its bugs taught.** Find out whether evicting will help [before evicting](bugs/refused-block-evicts-everything.md). Hashing stored bytes afresh [makes rot look valid](bugs/turn-launders-rotten-block.md).
+
+## Disks
+
+Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md).
+
+**What its bugs taught.** Repair that news sets off [misses what it does not hear of](bugs/repair-may-miss-a-chunk.md). One loop that compares files with a record replaced three algorithms. Judge a drive by [the calls that have not returned](bugs/hung-drive.md).
+
+## Engines
+
+Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
+
+**What its bugs taught.** Right bytes give wrong tokens if their name leaves something out, such as [the device](bugs/other-gpu-shares-the-namespace.md) or [a reload](bugs/reloaded-weights-poison-the-cache.md). Where identity is unknown, [refuse](bugs/unnamed-engines-mix-their-parts.md).
+
+## Weights
+
+Decisions: [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md).
+
+**What its bugs taught.** Give up a copy only on another host's fresh word. A stopping node [cannot assume that it will be back](bugs/last-holder-exits-cleanly.md).
+
+## The network
+
+Decisions: [links and rates](links-and-rates.md), [several cards](rails.md), [packing bf16](packing.md), [fp8, and cheaper packing](packing-fp8.md), [staging copies](staging-copies.md), [RDMA](rdma.md), [dead links](dead-links.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md).
+
+**What its bugs taught.** A message on which data is deleted [must stay inside TLS](bugs/receipt-is-forged-on-the-wire.md). Firewalls [forget](bugs/forgotten-busy-stream-stalls-a-read.md) and [reset](bugs/rejected-link-gets-no-relay.md) the connections of living hosts.
+
+## Operating
+
+Decisions: [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [tenants](tenants.md), [Kubernetes](kubernetes.md).
+
+**What its bugs taught.** A drain must check [what its target really has](bugs/drain-drops-tail.md). An etcd that has lost writes can repeat its revisions, so [note each write on a disk first](bugs/rollback-without-a-witness.md).
+
+## Testing
+
+Decisions: [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md), [how a replay is scored](how-a-replay-is-scored.md).
+
+**What its bugs taught.** A check finds only [the faults that it injects](bugs/checks-lacked-faults.md), and [each excuse in its judge](bugs/judge-excuses-too-much.md) can hide a bug.
+
+## Figures
+
+See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
+
+## Bugs
+
+Each has a file in the folder `bugs`, with its cause, its fix and what that costs. Earlier ones were found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md).
