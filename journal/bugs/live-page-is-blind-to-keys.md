@@ -17,3 +17,8 @@ A hybrid's search for its checkpoint and a decoder's polls count as turns.
 
 Every prompt ends in new blocks, so an alert on missed keys would always fire. A search is noted only if it was shed, or if the key index lists the key at which it ended.
 Those feed `explain misses`, the page's events and the alert. A chain that was evicted and then freed leaves no trace, and looks new.
+
+## Hits by tier
+
+Local hits could be all hits less what was fetched, but such a counter falls while a fetch is under way. So a chunk that is fetched for a turn carries its origin, in a byte of its padding, until its first view.
+The price is one more pass over each view's chunks, which was not timed. The model and a block's tokens are read from the adapters' namespaces, which needs no new call but gives a digest for most models.

@@ -67,12 +67,36 @@ pub struct Vitals {
     pub sent_bytes: u64,
     /// Blocks that engines asked for and got, by session or by keys.
     pub found_blocks: u64,
+    /// The same, by model.
+    pub hits: Vec<Hits>,
     /// Those that could not be had.
     pub missed_blocks: u64,
     /// How long the node took over each turn: a session's open, resolves and append, or else a search by keys.
     pub turn_waits: Histogram,
     /// The weights that are in use or declared there.
     pub replicas: Vec<ReplicaView>,
+}
+
+/// What a node's engines have got of one model's cache.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hits {
+    /// The weights that an adapter's namespace names, or all of any other namespace.
+    pub model: String,
+    /// Blocks, for each [`Origin`].
+    pub blocks: [u64; 3],
+    /// The tokens in them, where the namespace says how many a block has.
+    pub tokens: u64,
+}
+
+/// Where a turn's block came from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// The node's own memory.
+    Local,
+    /// Another node's memory.
+    Peer,
+    /// The cluster's drives.
+    Disk,
 }
 
 /// A version in one node's memory.

@@ -2,11 +2,12 @@
 
 use std::collections::btree_map;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering, fence};
 use std::sync::{Arc, Weak};
 use std::{fmt, ptr};
 
 use tensorkeel_core::engine::Span;
+use tensorkeel_core::inspect::Origin;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Namespace, Version};
 
 use crate::arena::{Shared, State};
@@ -30,12 +31,34 @@ pub(crate) struct Resident {
     /// What its blocks occupy beyond their lengths.
     padding_bytes: u16,
     damaged: AtomicBool,
+    origin: AtomicU8,
 }
 
 impl Chunk {
     /// Takes over a manifest, and the blocks that it lists.
     pub(crate) fn new(shared: Arc<Shared>, whole: ChunkRef, manifest: u64, padding_bytes: u16) -> Self {
-        Self(Arc::new(Resident { shared, whole, manifest, padding_bytes, damaged: AtomicBool::new(false) }))
+        Self(Arc::new(Resident {
+            shared,
+            whole,
+            manifest,
+            padding_bytes,
+            damaged: AtomicBool::new(false),
+            origin: AtomicU8::new(Origin::Local as u8),
+        }))
+    }
+
+    /// It has just been fetched for a turn.
+    pub fn set_origin(&self, origin: Origin) {
+        self.0.origin.store(origin as u8, Ordering::Relaxed);
+    }
+
+    /// The number of its [`Origin`]. For later callers it is local.
+    #[inline]
+    pub fn take_origin(&self) -> usize {
+        match self.0.origin.load(Ordering::Relaxed) {
+            0 => 0,
+            _ => self.0.origin.swap(0, Ordering::Relaxed).into(),
+        }
     }
 
     /// A handle that does not keep the chunk.

@@ -56,8 +56,10 @@ impl Service for Dispatcher {
 impl Dispatcher {
     async fn answer(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let call = Activity::begin(&request);
+        let read = self.inspector.hits.begin(engine, &request);
         let result = self.admit_and_route(engine, request, deadline).await;
         self.inspector.activity.end(std::ptr::from_ref(engine).addr(), call, &result);
+        self.inspector.hits.end(engine, read, &result);
         result
     }
 

@@ -179,6 +179,16 @@ impl Engine {
         })
     }
 
+    /// How many blocks of `view` come from each origin.
+    pub(crate) fn take_origins(&self, view: &View) -> [u64; 3] {
+        let (grants, mut blocks) = (self.grants.borrow(), [0; 3]);
+        let chunks = grants.pins.get(&view.pin).map_or(&[][..], |pin| &pin.chunks);
+        for (chunk, span) in chunks.iter().zip(&view.spans) {
+            blocks[chunk.take_origin()] += u64::from(span.blocks);
+        }
+        blocks
+    }
+
     pub(crate) fn viewer(&self) -> Viewer {
         Viewer(self.permit.clone())
     }

@@ -81,6 +81,15 @@ pub(super) fn render(figures: &Figures) -> String {
         let outcomes = [("found", blocks.found), ("missed", blocks.missed), ("shed", blocks.shed)];
         out.family(name, help, outcomes.map(|(outcome, count)| (label("outcome", outcome), count)));
     }
+    let hits = Vec::from_iter(figures.hits.iter().map(|(namespace, hits)| {
+        let tenant = label("tenant", namespace.tenant().unwrap_or_default());
+        (format!("{},{tenant},{}", label("model", &hits.model), label("cache", namespace.without_tenant())), hits)
+    }));
+    let tiers = hits.iter().flat_map(|(labels, it)| {
+        ["local", "peer", "disk"].map(|tier| format!("{labels},{}", label("tier", tier))).into_iter().zip(it.blocks)
+    });
+    out.family("hit_blocks_total", "Blocks that engines got, by where they came from, for the 256 namespaces that were last read.", tiers);
+    out.family("saved_tokens_total", "The tokens in those blocks, where an adapter's namespace says how many a block has.", hits.iter().map(|(labels, it)| (labels.clone(), it.tokens)));
     let errors = Counts::ERRORS.iter().map(|error| label("error", error)).zip(counts.errors);
     out.family("call_errors_total", "Calls of engines that failed.", errors);
     let labels = |replica: &ReplicaView| format!("{},{}", label("model", &replica.model), label("version", &replica.version));

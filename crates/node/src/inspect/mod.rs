@@ -3,19 +3,21 @@
 //! It has no timer and sends nothing unless somebody asks. A peer that is silent is shown as such after a second.
 
 mod activity;
+mod hits;
 mod overview;
 mod story;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 pub(crate) use activity::{Activity, Counts, Kind};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse};
-use tensorkeel_core::inspect::{Event, EventKind, ReplicaView, ShardView, Vitals};
+use tensorkeel_core::inspect::{Event, EventKind, Hits, ReplicaView, ShardView, Vitals};
 use tensorkeel_core::policy::{Action, Decision};
-use tensorkeel_core::{Name, NodeId, SessionId, ShardConfig, Slot};
+use tensorkeel_core::{Name, Namespace, NodeId, SessionId, ShardConfig, Slot};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_transport::Channel;
 use tokio::sync::Mutex;
@@ -40,6 +42,7 @@ const EVENTS_OF_EACH_KIND: usize = 4;
 /// Looks at the node's parts, and asks other nodes to look at theirs.
 pub(crate) struct Inspector {
     pub(crate) activity: Activity,
+    pub(crate) hits: hits::HitCounter,
     name: Name,
     admin: Rc<Admin>,
     weights: Rc<Weights>,
@@ -55,6 +58,7 @@ pub(crate) struct Inspector {
 pub(crate) struct Figures {
     pub(crate) status: NodeStatus,
     pub(crate) counts: Counts,
+    pub(crate) hits: BTreeMap<Namespace, Hits>,
     pub(crate) replicas: Vec<ReplicaView>,
     /// Blocks sought by keys, from one on that the directory lists and no holder could give.
     pub(crate) lost_key_blocks: u64,
@@ -94,9 +98,19 @@ impl Inspector {
         policies: Rc<Policies>,
     ) -> Rc<Self> {
         let calls = Calls::new(admin.links.clone(), Channel::Inspect);
-        let (activity, catalog, losses, next_count) = Default::default();
-        let this =
-            Rc::new(Self { activity, name, admin, weights, policies, calls, catalog, losses, next_count });
+        let (activity, hits, catalog, losses, next_count) = Default::default();
+        let this = Rc::new(Self {
+            activity,
+            hits,
+            name,
+            admin,
+            weights,
+            policies,
+            calls,
+            catalog,
+            losses,
+            next_count,
+        });
         let inspector = this.clone();
         this.calls.serve(move |question, _| std::future::ready(Ok(inspector.answer(&question))));
         this
@@ -120,6 +134,7 @@ impl Inspector {
         Figures {
             status: self.admin.status(),
             counts: self.activity.counts(),
+            hits: self.hits.by_namespace(),
             lost_key_blocks: self.admin.directory.history().lost_key_blocks(),
             replicas: self.weights.replicas(),
             draining: topology.member(me.key).is_some_and(|member| member.draining),
@@ -186,6 +201,7 @@ impl Inspector {
                 .iter()
                 .map(|it| it.missed + it.shed)
                 .sum(),
+            hits: self.hits.by_model(),
             turn_waits: counts.turn_waits,
             replicas: self.weights.replicas(),
         }
@@ -239,7 +255,7 @@ fn shard_view(config: &ShardConfig, topology: &Topology) -> ShardView {
 /// The newest `each` of every kind, the newest first.
 fn newest(mut events: Vec<Event>, each: usize) -> Vec<Event> {
     events.sort_by_key(|event| std::cmp::Reverse(event.unix_ms));
-    let mut seen = std::collections::BTreeMap::<EventKind, usize>::new();
+    let mut seen = BTreeMap::<EventKind, usize>::new();
     events.retain(|event| *seen.entry(event.kind).and_modify(|count| *count += 1).or_insert(1) <= each);
     events
 }

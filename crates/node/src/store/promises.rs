@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::FetchLimit;
+use tensorkeel_core::inspect::Origin;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::shedding::{Absent, Backlog, FetchId};
@@ -147,6 +148,13 @@ impl Promises {
 
     pub(super) fn chunk(&self, chunk: ChunkId) -> Option<ChunkRef> {
         self.pending.borrow().get(&chunk).map(|pending| pending.chunk)
+    }
+
+    /// What comes in the background is local by the time that a turn wants it.
+    pub(super) fn note_origin(&self, chunk: &Chunk, origin: Origin) {
+        if self.urgency(chunk.id()) == Some(Urgency::Turn) {
+            chunk.set_origin(origin);
+        }
     }
 
     pub(super) fn urgency(&self, chunk: ChunkId) -> Option<Urgency> {

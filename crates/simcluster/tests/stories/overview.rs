@@ -48,3 +48,31 @@ fn a_miss_by_keys_of_what_was_stored_is_told() {
         Ok(())
     });
 }
+
+#[test]
+fn hits_are_counted_by_model_and_by_where_they_came_from() {
+    story(async || {
+        let (sim, keys) = (Sim::start(Shape::with_drives(4)).await, Vec::from_iter((0..8).map(key)));
+        let adapter = |host| sim.client(host).cache("vllm/org/smol/bfloat16/b16/r0of1/00ff");
+        adapter(0)?.put(blocks(0..8)).await?;
+        sim.rest(5).await;
+        sim.flush_memory().await?;
+
+        for host in [1, 2, 2] {
+            adapter(host)?.resolve(&keys).await?;
+            sim.rest(2).await;
+        }
+
+        let members = sim.client(0).overview().await?.members;
+        let hits = members
+            .iter()
+            .flat_map(|it| &it.vitals)
+            .flat_map(|it| &it.hits)
+            .filter(|it| it.model == "org/smol");
+        assert_eq!(
+            Vec::from_iter(hits.map(|it| (it.blocks, it.tokens))),
+            [([0, 0, 8], 128), ([8, 8, 0], 256)]
+        );
+        Ok(())
+    });
+}

@@ -8,6 +8,7 @@ use std::io::{self, Read};
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
+use tensorkeel_core::inspect::Origin;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId};
 use tensorkeel_protocol::disk::{Fragment, FragmentId, Goal, PullId, ReadAction, ReadLimits, ReadPlan, TICK};
 use tensorkeel_transport::{Links, Urgency};
@@ -147,6 +148,7 @@ impl Reader {
                 return self.act();
             }
             Some(Outcome::Arrived(chunk)) => {
+                self.promises.note_origin(&chunk, Origin::Disk);
                 self.restored_bytes.update(|bytes| bytes + u64::from(chunk.bytes()));
                 self.promises.settle(id, Ok(chunk));
             }

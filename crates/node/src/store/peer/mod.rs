@@ -35,6 +35,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures::FutureExt;
 use smallvec::SmallVec;
+use tensorkeel_core::inspect::Origin;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace, NodeId};
 use tensorkeel_memory::Chunk;
 use tensorkeel_transport::{Began, Channel, Links, Service, Streams, Transport, Urgency};
@@ -293,6 +294,7 @@ impl Fetcher {
     fn conclude(&self, source: NodeId, chunk: ChunkId, outcome: Outcome) {
         match outcome {
             Outcome::Arrived(arrived) => {
+                self.promises.note_origin(&arrived, Origin::Peer);
                 self.fetched_bytes.update(|bytes| bytes + u64::from(arrived.bytes()));
                 self.settle(chunk, Ok(arrived));
             }

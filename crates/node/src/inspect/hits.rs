@@ -1,0 +1,122 @@
+//! Counts the blocks that engines get, by model, tenant and origin.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use tensorkeel_core::engine::{KeyRequest, PinId, Request, Response, SessionRequest};
+use tensorkeel_core::inspect::Hits;
+use tensorkeel_core::{Namespace, Result};
+
+use crate::engines::Engine;
+
+/// Engines choose namespaces, so the least recently used is dropped at this many.
+const MAX_NAMESPACES: usize = 256;
+/// Streams that are abandoned would pile up, so at this many all are dropped.
+const MAX_STREAMS: usize = 4096;
+
+/// This node's hits.
+#[derive(Default)]
+pub(crate) struct HitCounter(RefCell<State>);
+
+#[derive(Default)]
+struct State {
+    views: u64,
+    /// Each with the number of its last view.
+    blocks: HashMap<Namespace, (u64, [u64; 3])>,
+    /// Streams by keys, by their engine's address and their last view.
+    streams: HashMap<(usize, PinId), Namespace>,
+}
+
+/// A call that may answer a view.
+pub(crate) struct Read(Namespace, Delivery);
+
+#[derive(PartialEq)]
+enum Delivery {
+    Whole,
+    SessionStream,
+    KeyStream,
+}
+
+impl HitCounter {
+    pub(crate) fn begin(&self, engine: &Engine, request: &Request) -> Option<Read> {
+        use SessionRequest as S;
+        Some(match request {
+            Request::Session(S::Resolve { session, .. } | S::Read(session, _)) => {
+                Read(session.namespace.clone(), Delivery::Whole)
+            }
+            Request::Session(S::Stream { session, .. } | S::Next(session, _)) => {
+                Read(session.namespace.clone(), Delivery::SessionStream)
+            }
+            Request::Session(S::ResolveStale(_, query, _)) => Read(query.namespace.clone(), Delivery::Whole),
+            Request::Keys(KeyRequest::Resolve(query, _)) => Read(query.namespace.clone(), Delivery::Whole),
+            Request::Keys(KeyRequest::Stream(query, _)) => Read(query.namespace.clone(), Delivery::KeyStream),
+            Request::Keys(KeyRequest::Next(pin)) => {
+                Read(self.0.borrow_mut().streams.remove(&stream(engine, *pin))?, Delivery::KeyStream)
+            }
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn end(&self, engine: &Engine, read: Option<Read>, result: &Result<Response>) {
+        let (Some(Read(namespace, delivery)), Ok(Response::View(view))) = (read, result) else { return };
+        let State { views, blocks, streams } = &mut *self.0.borrow_mut();
+        if view.arriving > 0 && delivery == Delivery::KeyStream {
+            if streams.len() == MAX_STREAMS {
+                streams.clear();
+            }
+            streams.insert(stream(engine, view.pin), namespace.clone());
+        }
+        // An early view is followed by one that has its blocks again.
+        if view.spans.is_empty() || view.arriving > 0 && delivery == Delivery::Whole {
+            return;
+        }
+        if blocks.len() == MAX_NAMESPACES && !blocks.contains_key(&namespace) {
+            let oldest = blocks.values().map(|(used, _)| *used).min();
+            blocks.retain(|_, (used, _)| Some(*used) != oldest);
+        }
+        *views += 1;
+        let (used, counts) = blocks.entry(namespace).or_default();
+        *used = *views;
+        add(counts, engine.take_origins(view));
+    }
+
+    pub(crate) fn by_namespace(&self) -> BTreeMap<Namespace, Hits> {
+        let hits = |namespace: &Namespace, blocks: [u64; 3]| {
+            let name = namespace.without_tenant();
+            let (model, block_tokens) = of_adapter(name).unwrap_or((name, 0));
+            Hits { model: model.into(), blocks, tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens) }
+        };
+        self.0
+            .borrow()
+            .blocks
+            .iter()
+            .map(|(namespace, it)| (namespace.clone(), hits(namespace, it.1)))
+            .collect()
+    }
+
+    pub(crate) fn by_model(&self) -> Vec<Hits> {
+        let mut models = BTreeMap::new();
+        for Hits { model, blocks, tokens } in self.by_namespace().into_values() {
+            let all = models.entry(model.clone()).or_insert(Hits { model, ..Hits::default() });
+            add(&mut all.blocks, blocks);
+            all.tokens += tokens;
+        }
+        models.into_values().collect()
+    }
+}
+
+fn stream(engine: &Engine, pin: PinId) -> (usize, PinId) {
+    (std::ptr::from_ref(engine).addr(), pin)
+}
+
+fn add(counts: &mut [u64; 3], more: [u64; 3]) {
+    counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
+}
+
+/// The weights and a block's tokens in `engine/weights/dtype/b16/r0/digest`, as Python's `identity.namespace` writes it.
+fn of_adapter(namespace: &str) -> Option<(&str, u16)> {
+    let [_, rank, tokens, _, rest] = Vec::from_iter(namespace.rsplitn(5, '/'))[..] else { return None };
+    let tokens = tokens.strip_prefix('b').filter(|_| rank.starts_with('r'))?;
+    Some((rest.split_once('/')?.1, tokens.parse().unwrap_or(0)))
+}
