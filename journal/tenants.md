@@ -16,3 +16,16 @@ A namespace's drop frees what it has listed. A fork outruns that, and a dead sha
 A generation in the namespace would make an erasure one write to etcd, but clients compute versions, and would all have to follow it.
 So the rules mark the tenant as being erased, nodes refuse its calls and clear their drives, and drops repeat until nothing is listed. A host that was away converges by its rechecks and marks.
 The stories in `tenants.rs` have a host cut off, paused and without power, forks during an erasure, and dead shards.
+
+## Quotas and retention
+
+A tenant's quota is enforced as a namespace's quota on each node. An even split would give a tenant on one of a thousand hosts a thousandth of what it was sold.
+So nodes report their demand to the first shard's owner, and take shares in proportion.
+
+At first an idle node shrank as soon as others wanted more, and a tenant ended with 2.5 of its 4 MiB. Now a node evicts for others only once the total is over the quota.
+
+In the simulator, four hosts have 8 MiB of memory and 16 MiB of disk each. One tenant has 1,000 idle blocks, and another writes 96 MiB in 40 s.
+The first then finds none of them without quotas, and all with quotas of 4 and 8 MiB on the second. It was not measured on real processes.
+
+Retention is a lifetime that the collector derives from the rules, so it covers records that exist already and changes none.
+Byte-hours are not built. They need a total that outlasts nodes, and a counter on each node would bill too little after every restart.

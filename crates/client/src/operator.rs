@@ -54,7 +54,7 @@ impl Client {
         Ok(sessions)
     }
 
-    async fn operate(&self, request: OperatorRequest) -> Result<()> {
+    pub(crate) async fn operate(&self, request: OperatorRequest) -> Result<()> {
         let response = self.call(Request::Operator(request), Effect::Writes).await?;
         answered!(response, Response::Operator(OperatorResponse::Done) => ())
     }

@@ -1,5 +1,7 @@
 //! Tenants: their caches, and what operators do with them.
 
+use std::time::Duration;
+
 use tensorkeel_core::engine::{
     Erasure, OperatorRequest, OperatorResponse, Part, Request, Response, TenantInfo,
 };
@@ -13,6 +15,21 @@ impl Client {
     pub async fn tenants(&self) -> Result<Vec<TenantInfo>> {
         let response = self.call(Request::Operator(OperatorRequest::Tenants), Effect::Reads).await?;
         answered!(response, Response::Operator(OperatorResponse::Tenants(tenants)) => tenants)
+    }
+
+    /// Replaces a tenant's quotas, which hold for all nodes together. At one, it evicts its own blocks.
+    pub async fn set_tenant_quotas(
+        &self,
+        tenant: &str,
+        memory_bytes: Option<u64>,
+        disk_bytes: Option<u64>,
+    ) -> Result<()> {
+        self.operate(OperatorRequest::TenantQuotas(Tenant::new(tenant)?, memory_bytes, disk_bytes)).await
+    }
+
+    /// Has what a tenant has not used for so many whole seconds freed, pinned or not, or no longer.
+    pub async fn set_tenant_retention(&self, tenant: &str, time: Option<Duration>) -> Result<()> {
+        self.operate(OperatorRequest::TenantRetention(Tenant::new(tenant)?, time)).await
     }
 
     /// Removes all that a tenant has, pinned or not, from memory and drives. Its calls are `Unavailable` meanwhile.

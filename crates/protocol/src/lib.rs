@@ -17,6 +17,7 @@ pub mod residency;
 mod safeguard;
 pub mod saving;
 pub mod sessions;
+pub mod shares;
 pub mod shedding;
 pub mod spares;
 pub mod state;

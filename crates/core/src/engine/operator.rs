@@ -37,6 +37,10 @@ pub enum OperatorRequest {
     Tenants,
     /// Refuses a tenant's calls until all that it has is freed.
     Erase(Tenant),
+    /// Replaces a tenant's quotas for the whole cluster: in memory, and on the drives.
+    TenantQuotas(Tenant, Option<u64>, Option<u64>),
+    /// Sets or removes the time after which what a tenant has not used is freed.
+    TenantRetention(Tenant, Option<Duration>),
 }
 
 /// The answer to an [`OperatorRequest`].

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::Rulebook;
 use super::batches::Batches;
 use crate::clock::Clock;
 use crate::directory::{Directory, News, walk};
@@ -39,6 +40,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// This node's, for all of its shards.
 pub(crate) struct Collector {
     forget_lost_after: Duration,
+    rules: Rc<Rulebook>,
     clock: Clock,
     links: Rc<Links>,
     directory: Rc<Directory>,
@@ -82,6 +84,7 @@ impl Suspicion {
 impl Collector {
     pub(crate) fn start(
         forget_lost_after: Duration,
+        rules: Rc<Rulebook>,
         clock: Clock,
         links: Rc<Links>,
         directory: Rc<Directory>,
@@ -110,6 +113,7 @@ impl Collector {
         let (shards, unheard, has_work) = Default::default();
         let this = Rc::new(Self {
             forget_lost_after,
+            rules,
             clock,
             links,
             directory,
@@ -225,6 +229,7 @@ impl Collector {
         let (state, time) =
             self.directory.machine().owned_at(now, shard.0).map(|(it, time)| (it.clone(), time))?;
         let collector = self.of_shard(shard.0)?;
+        collector.borrow_mut().set_retentions(&self.rules.current().tenants);
         let mut pass = collector.borrow_mut().begin_pass(now, (&state, time), pause, silent);
         walk(state.sessions(), |(id, record)| {
             collector.borrow_mut().visit(&mut pass, self.directory.machine().topology(), id, record);

@@ -112,6 +112,7 @@ impl Steering {
             writes: RefCell::default(),
         }
         .start();
+        spawn_local(tenants.clone().keep_shares(links.clone()));
         let operator = Operator {
             calls: Calls::new(links.clone(), Channel::Operator),
             catalog: catalog.clone(),
@@ -125,6 +126,7 @@ impl Steering {
         .start();
         Collector::start(
             config.forget_lost_after,
+            rules.clone(),
             clock,
             links.clone(),
             directory.clone(),

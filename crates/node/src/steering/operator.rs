@@ -88,6 +88,27 @@ impl Operator {
                 self.retain(&session, incarnation, retention, deadline).await
             }
             OperatorRequest::Namespaces => Ok(OperatorResponse::Namespaces(self.namespaces(deadline).await)),
+            OperatorRequest::TenantQuotas(tenant, memory, disk) => {
+                self.rules
+                    .change_tenant(&tenant, |it| {
+                        (it.memory_quota_bytes, it.disk_quota_bytes) = (memory, disk)
+                    })
+                    .await?;
+                Ok(OperatorResponse::Done)
+            }
+            OperatorRequest::TenantRetention(_, Some(time)) if time.is_zero() || time.subsec_nanos() > 0 => {
+                Err(Error::Invalid("a retention is one or more whole seconds".into()))
+            }
+            OperatorRequest::TenantRetention(tenant, time) => self
+                .rules
+                .change_tenant(&tenant, |it| it.retention = time)
+                .await
+                .map(|_| OperatorResponse::Done),
+            OperatorRequest::Quota(namespace, Some(_)) if namespace.tenant().is_some() => {
+                Err(Error::Invalid(
+                    "a tenant has one quota for all its namespaces: see `tensorkeel tenants quota`".into(),
+                ))
+            }
             OperatorRequest::Quota(namespace, bytes) => {
                 let set = |rules: &mut Rules| match bytes {
                     Some(bytes) => _ = rules.quotas.insert(namespace.clone(), bytes),

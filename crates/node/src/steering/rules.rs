@@ -1,10 +1,12 @@
 //! The operators' rules for the whole cluster, as this node last saw them.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::{Error, Result, Tenant, TenantRules};
+use tensorkeel_core::{Error, Namespace, Result, Tenant, TenantRules};
 use tokio::sync::watch;
 
 use super::migration::MEMORY;
@@ -14,13 +16,15 @@ use crate::store::Store;
 pub(crate) struct Rulebook {
     catalog: Catalog,
     store: Rc<Store>,
+    /// This node's part of the tenants' quotas, in memory and on the drives.
+    shares: RefCell<[BTreeMap<Namespace, u64>; 2]>,
     /// `None` until the metadata store's watch has first answered.
     rules: watch::Sender<Option<Rules>>,
 }
 
 impl Rulebook {
     pub(crate) fn new(catalog: Catalog, store: Rc<Store>) -> Self {
-        Self { catalog, store, rules: watch::Sender::new(None) }
+        Self { catalog, store, shares: RefCell::default(), rules: watch::Sender::new(None) }
     }
 
     /// The watch has news. Without a record, its first answer means that there are no rules.
@@ -28,9 +32,15 @@ impl Rulebook {
         let known = self.rules.borrow().as_ref().map(|rules| rules.version);
         if known < Some(rules.as_ref().map_or(0, |rules| rules.version)) {
             let rules = rules.unwrap_or_default();
-            self.store.set_quotas(&rules.quotas);
+            self.store.set_quotas(&rules.quotas, self.shares.borrow().clone());
             self.rules.send_replace(Some(rules));
             self.store.memory().allow_migration(self.allows(MEMORY));
+        }
+    }
+
+    pub(crate) fn set_shares(&self, shares: [BTreeMap<Namespace, u64>; 2]) {
+        if self.shares.replace(shares.clone()) != shares {
+            self.store.set_quotas(&self.current().quotas, shares);
         }
     }
 

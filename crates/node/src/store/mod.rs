@@ -98,10 +98,15 @@ impl Store {
         &self.disks
     }
 
-    /// Replaces the namespaces' quotas in every tier.
-    pub(crate) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
-        self.memory.set_quotas(quotas);
-        self.disks.set_quotas(quotas);
+    /// Replaces the namespaces' quotas in every tier, and the tenants' shares of memory and of the drives.
+    pub(crate) fn set_quotas(
+        &self,
+        quotas: &BTreeMap<Namespace, u64>,
+        [mut memory, disk]: [BTreeMap<Namespace, u64>; 2],
+    ) {
+        memory.extend(quotas.clone());
+        self.memory.set_quotas(&memory);
+        self.disks.set_quotas(quotas, disk);
     }
 
     pub(crate) fn memory(&self) -> &Rc<Memory> {

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{Namespace, NodeId, SessionId, Slot, Stamp};
+use tensorkeel_core::{Namespace, NodeId, SessionId, Slot, Stamp, Tenant, TenantRules};
 
 use super::look::{Look, Progress};
 use super::{MIN_SLACK, MISSED_FOR, slack};
@@ -29,6 +30,8 @@ pub(super) const SPARE_ENTRIES: usize = MAX_ENTRIES / 4;
 #[derive(Debug, Clone)]
 pub struct Collector {
     forget_lost_after: Duration,
+    /// By the names of the tenants that have one.
+    retentions: BTreeMap<String, Duration>,
     watches: BTreeMap<SessionId, Watch>,
     /// Those of them that are not being looked at, by when that is due.
     queue: BTreeSet<(Time, SessionId)>,
@@ -102,10 +105,22 @@ impl Collector {
             outages,
             horizons,
             is_crowded: false,
+            retentions: BTreeMap::new(),
             last_pass,
             lives,
             reach,
         }
+    }
+
+    /// Has each tenant's retention limit the lifetimes of all its records, pinned or not.
+    pub fn set_retentions(&mut self, tenants: &BTreeMap<Tenant, TenantRules>) {
+        self.retentions =
+            tenants.iter().filter_map(|(it, rules)| Some((it.to_string(), rules.retention?))).collect();
+    }
+
+    fn lifetime(&self, id: &SessionId, record: &Session) -> Option<Duration> {
+        let of_tenant = id.namespace.tenant().and_then(|it| self.retentions.get(it));
+        of_tenant.copied().into_iter().chain(record.lifetime()).min()
     }
 
     /// A hint that a holder has nothing left of `id`.
@@ -176,7 +191,8 @@ impl Collector {
         let (now, idle) = (pass.now, pass.time.since(record.used));
         let slack = slack(record.retention);
         pass.least_slack = Some(pass.least_slack.map_or(slack, |least| least.min(slack)));
-        if let Some(left) = record.lifetime().map(|it| it.saturating_sub(idle)).filter(|it| *it <= self.reach)
+        if let Some(left) =
+            self.lifetime(id, record).map(|it| it.saturating_sub(idle)).filter(|it| *it <= self.reach)
             && self.watches.get(id).is_none_or(|it| it.of != Some((record.incarnation, record.used)))
         {
             self.schedule(id, now + left);
@@ -237,7 +253,7 @@ impl Collector {
         self.poll_timeout().filter(|due| *due <= now)?;
         let (_, id) = self.queue.pop_first()?;
         let mut watch = Watch { due: None, is_suspected_again: false, ..self.watches.remove(&id)? };
-        let record = state.session(&id)?.clone();
+        let mut record = state.session(&id)?.clone();
         let of = Some((record.incarnation, record.used));
         if watch.of != of {
             let suspect_from = watch.suspect_from.map(|it| it.min(now));
@@ -255,6 +271,9 @@ impl Collector {
         let own = self.own(&id, &record, idle, is_orphan);
         watch.suspect_from = watch.suspect_from.filter(|_| own.is_some()).map(|from| from.max(now + wait));
         let own = own.filter(|_| watch.suspect_from.is_some_and(|from| from <= now));
+        if let Some(lifetime) = self.lifetime(&id, &record).filter(|it| Some(*it) != record.lifetime()) {
+            Arc::make_mut(&mut record).retention = Retention::WhileUsed(lifetime);
+        }
         let is_older = |since: &Stamp| *since < record.incarnation;
         let excused = self.outages.iter().filter(|(_, (_, since))| is_older(since)).map(|(node, _)| *node);
         let (excused, progress) = (excused.collect(), Progress::default());

@@ -105,7 +105,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
 impl<P: Payload, T> Entry<P, T> {
     pub(super) fn is_in(&self, namespace: &Namespace) -> bool {
-        self.session().is_some_and(|session| session.namespace == *namespace)
+        self.session().is_some_and(|session| namespace.contains(&session.namespace))
     }
 
     pub(super) fn quota_bytes(&self) -> u64 {

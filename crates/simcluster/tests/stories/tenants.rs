@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Cache, Error, Key, Retention, TenantInfo};
-use tensorkeel_simcluster::{Shape, Sim, blocks, key, story};
+use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
 
 fn cache(sim: &Sim, host: usize, tenant: &str) -> Cache {
     sim.cache(host).for_tenant(tenant).unwrap()
@@ -137,6 +137,82 @@ fn an_erasure_that_a_dead_shard_holds_up_serves_nothing_and_clears_the_drives() 
         sim.rest(120).await;
         for host in 0..4 {
             assert_eq!((served(&sim, host, "acme", 0).await?, on_drives(&sim, host, 0..100)), (0, 0));
+        }
+        Ok(())
+    });
+}
+
+/// How many of its 1,000 idle blocks a tenant finds after another has written 96 MiB from `hosts`, and what that one holds.
+async fn flood(drives: usize, hosts: u64, quota: Option<u64>) -> Result<(u32, TenantInfo)> {
+    let sim = Sim::start(Shape { drives, disk_bytes: 16 << 20, ..Shape::in_memory(4) }).await;
+    sim.client(0).set_tenant_quotas("flood", quota, quota.map(|it| 2 * it)).await?;
+    for at in 0..20 {
+        cache(&sim, at as usize % 4, "calm").put(blocks(50 * at..50 * at + 50)).await?;
+    }
+    for at in 0..384 {
+        let own =
+            sim.client((at % hosts) as usize).cache(&format!("model-{}", at % 3))?.for_tenant("flood")?;
+        own.put(Vec::from_iter((4 * at..4 * at + 4).map(|it| block(it, 64 << 10)))).await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    sim.rest(10).await;
+    let mut hits = 0;
+    for at in 0..20 {
+        hits += cache(&sim, at as usize % 4, "calm").resolve(&keys(50 * at..50 * at + 50)).await?.len();
+    }
+    Ok((hits, info(&sim, "flood").await?))
+}
+
+async fn flood_at_quota(drives: usize, hosts: u64) -> Result<()> {
+    let (hits, held) = flood(drives, hosts, Some(4 << 20)).await?;
+    assert_eq!(hits, 1000);
+    assert!((3 << 20..9 << 19).contains(&held.memory_bytes), "{held:?}");
+    assert!(drives == 0 || (6 << 20..9 << 20).contains(&held.disk_bytes), "{held:?}");
+    Ok(())
+}
+
+#[test]
+fn a_flood_without_a_quota_evicts_another_tenant() {
+    story(async || {
+        assert_eq!(flood(1, 4, None).await?.0, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_flood_at_its_quotas_evicts_only_its_own() {
+    story(async || flood_at_quota(1, 4).await);
+}
+
+#[test]
+fn one_host_can_use_a_whole_quota() {
+    story(async || flood_at_quota(0, 1).await);
+}
+
+#[test]
+fn a_retention_deletes_what_lies_idle_and_keeps_a_prefix_that_is_in_use() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        fill(&sim, "acme", 0).await?;
+        fill(&sim, "other", 1000).await?;
+        cache(&sim, 0, "acme").put(blocks(500..510)).await?;
+        for first in [510, 520] {
+            cache(&sim, 1, "acme").put_after(Some(key(504)), blocks(first..first + 10)).await?;
+        }
+        let used = [keys(500..505), keys(520..530)].concat();
+        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(600))).await?;
+        sim.rest(450).await;
+        assert!((0..4).any(|host| on_drives(&sim, host, 0..100) > 0));
+        assert_eq!(cache(&sim, 0, "acme").sessions().await?.len(), 4);
+        assert_eq!(cache(&sim, 1, "acme").resolve(&used).await?.len(), 15);
+
+        sim.rest(300).await;
+
+        assert!((0..4).all(|host| on_drives(&sim, host, 0..100) == 0));
+        assert_eq!((served(&sim, 0, "acme", 0).await?, served(&sim, 0, "other", 1000).await?), (0, 80));
+        for host in [1, 1, 3] {
+            assert_eq!(cache(&sim, host, "acme").resolve(&used).await?.len(), 15, "on host {host}");
+            sim.rest(300).await;
         }
         Ok(())
     });

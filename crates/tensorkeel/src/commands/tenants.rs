@@ -1,6 +1,7 @@
 //! `tensorkeel tenants`: what each tenant holds, its rules, and erasing one.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -19,14 +20,43 @@ pub(crate) struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
+    /// Replaces both of a tenant's quotas, which hold for all nodes together. At one, it evicts its own blocks
+    Quota {
+        tenant: String,
+        /// Such as 500GB [default: no limit]
+        #[arg(long, value_name = "SIZE")]
+        memory: Option<ByteSize>,
+        /// Such as 20TB, parity included [default: no limit]
+        #[arg(long, value_name = "SIZE")]
+        disk: Option<ByteSize>,
+    },
+    /// Deletes what a tenant has not used for some time, pinned or not
+    Retain {
+        tenant: String,
+        /// Such as 1h or 1d. Without it nothing is deleted for its age
+        #[arg(value_parser = humantime::parse_duration)]
+        duration: Option<Duration>,
+    },
     /// Removes all that a tenant has from memory and drives, and names the nodes that cannot be reached
     Erase { tenant: String },
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
+    let only = async |name: String| {
+        let tenants = client.tenants().await?.into_iter().filter(|it| it.tenant.as_str() == name).collect();
+        anyhow::Ok(Report::Tenants { tenants })
+    };
     output.print(&match args.command {
         None => Report::Tenants { tenants: client.tenants().await? },
+        Some(Command::Quota { tenant, memory, disk }) => {
+            client.set_tenant_quotas(&tenant, memory.map(|it| it.0), disk.map(|it| it.0)).await?;
+            only(tenant).await?
+        }
+        Some(Command::Retain { tenant, duration }) => {
+            client.set_tenant_retention(&tenant, duration).await?;
+            only(tenant).await?
+        }
         Some(Command::Erase { tenant }) => Report::Erased(client.erase_tenant(&tenant).await?),
     });
     Ok(())
@@ -55,12 +85,15 @@ impl fmt::Display for Report {
     }
 }
 
-const HEADER: [&str; 3] = ["TENANT", "MEMORY", "DISK"];
+const HEADER: [&str; 6] = ["TENANT", "MEMORY", "DISK", "MEMORY QUOTA", "DISK QUOTA", "RETENTION"];
 
 fn row(info: &TenantInfo) -> [String; HEADER.len()] {
     [
         format!("{}{}", info.tenant, if info.rules.is_erasing { " (being erased)" } else { "" }),
         ByteSize(info.memory_bytes).to_string(),
         ByteSize(info.disk_bytes).to_string(),
+        info.rules.memory_quota_bytes.map_or("none".into(), |it| ByteSize(it).to_string()),
+        info.rules.disk_quota_bytes.map_or("none".into(), |it| ByteSize(it).to_string()),
+        info.rules.retention.map_or("none".into(), |it| humantime::format_duration(it).to_string()),
     ]
 }

@@ -143,6 +143,8 @@ pub enum Channel {
     Health,
     /// What tenants hold, and their erasure.
     Tenants,
+    /// What nodes want of tenants' quotas.
+    Shares,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

@@ -1,6 +1,7 @@
 //! One node's part in keeping tenants: what they hold here, and letting go of one that is erased.
 
 mod erasure;
+mod quotas;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -381,11 +381,11 @@ impl Disks {
         self.holder.change(|inventory| inventory.clear_within(scope));
     }
 
-    /// Each is a share of memory, and allows the same share of the drives.
-    pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
+    /// Each of `quotas` is a share of memory, and allows the same share of the drives.
+    pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>, of_tenants: BTreeMap<Namespace, u64>) {
         let share =
             |(name, bytes): (&Namespace, &u64)| (name.clone(), (*bytes as f64 * self.quota_factor) as u64);
-        self.holder.set_quotas(quotas.iter().map(share).collect());
+        self.holder.set_quotas(quotas.iter().map(share).chain(of_tenants).collect());
     }
 
     /// The size of the chunks that are being read and have yet to be given memory.

@@ -26,6 +26,8 @@ const TRIM_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(super) struct Quota {
     bytes: u64,
+    /// The most that a call has needed it to be, since that was last taken.
+    needed_bytes: u64,
     /// The sum of its [`Allowance`]s.
     allowed: Arc<AtomicU64>,
     /// Of the calls that wait for writes, only the one that holds this looks.
@@ -44,7 +46,16 @@ impl Memory {
         let quota = |(namespace, &bytes): (&Namespace, &u64)| {
             let (allowed, waiting) =
                 old.get(namespace).map(|it| (it.allowed.clone(), it.waiting.clone())).unwrap_or_default();
-            (namespace.clone(), Quota { bytes, allowed, waiting, in_force: Rc::default() })
+            (
+                namespace.clone(),
+                Quota {
+                    bytes,
+                    needed_bytes: old.get(namespace).map_or(0, |it| it.needed_bytes),
+                    allowed,
+                    waiting,
+                    in_force: Rc::default(),
+                },
+            )
         };
         self.quotas.replace(quotas.iter().map(quota).collect());
         for namespace in quotas.keys() {
@@ -65,6 +76,7 @@ impl Memory {
 
     /// Evicts from `namespace` until its quota allows `bytes` more, or evicts nothing and answers `Full`.
     pub async fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need<'_>) -> Result<Allowance> {
+        let namespace = &namespace.quota_scope();
         if bytes > 0
             && self.excess(namespace, bytes).is_some()
             && let Some((excess, quota)) = Box::pin(self.make_room(namespace, Some(bytes), need)).await
@@ -78,6 +90,11 @@ impl Memory {
         Ok(Allowance(allowed.map(|allowed| (allowed, bytes))))
     }
 
+    /// The largest quota that a call in `scope` has needed since this was last asked.
+    pub(crate) fn take_needed(&self, scope: &Namespace) -> u64 {
+        self.quotas.borrow_mut().get_mut(scope).map_or(0, |quota| std::mem::take(&mut quota.needed_bytes))
+    }
+
     /// Whether a call waits at its quota for chunks to be written.
     pub(crate) fn awaits_writes(&self) -> bool {
         self.quotas.borrow().values().any(|quota| quota.waiting.try_lock().is_err())
@@ -85,6 +102,7 @@ impl Memory {
 
     /// Whether the quota of `namespace` could allow `bytes` more without evicting an only copy.
     pub(super) fn could_allow(&self, namespace: &Namespace, bytes: u64) -> bool {
+        let namespace = &namespace.quota_scope();
         self.excess(namespace, bytes).filter(|_| bytes > 0).is_none_or(|excess| {
             self.residency.borrow_mut().could_shed(namespace, excess.bytes, &Claim::default())
         })
@@ -134,10 +152,11 @@ impl Memory {
 
     /// By how much `namespace` would be over its quota with `bytes` more, if it would.
     fn excess<'a>(&self, namespace: &'a Namespace, bytes: u64) -> Option<Excess<'a>> {
-        let quotas = self.quotas.borrow();
-        let quota = quotas.get(namespace)?;
+        let mut quotas = self.quotas.borrow_mut();
+        let quota = quotas.get_mut(namespace)?;
         // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
         let total = quota.allowed.load(SeqCst) + self.arena.bytes_in(namespace) + bytes;
+        quota.needed_bytes = quota.needed_bytes.max(if bytes > 0 { total } else { 0 });
         let excess = Excess {
             namespace,
             bytes: total.saturating_sub(quota.bytes),

@@ -45,9 +45,13 @@ impl Quotas {
         })
     }
 
-    /// That of the fullest quota.
+    /// That of the fullest quota. A tenant's does not count, since its share follows its fragments.
     pub(super) fn fill(&self, inventory: &Inventory) -> Fill {
-        let used = self.bytes.iter().map(|(namespace, quota)| (inventory.bytes_in(namespace), *quota));
+        let used = self
+            .bytes
+            .iter()
+            .filter(|(it, _)| it.tenant().is_none())
+            .map(|(namespace, quota)| (inventory.bytes_in(namespace), *quota));
         used.filter(|(bytes, _)| *bytes > 0)
             .map(|(bytes, quota)| Fill::of(bytes, quota))
             .max()

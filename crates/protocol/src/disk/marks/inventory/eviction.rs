@@ -32,13 +32,14 @@ impl Inventory {
     /// It spares all that is pinned or may be. `within` a namespace it also spares new chunks until they have a mark,
     /// since no write waits for that room.
     pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
-        let place = within.map(|within| self.namespaces.iter().position(|(it, _)| it == within));
-        if self.awaits_pins() || place == Some(None) {
+        let places =
+            Vec::from_iter(self.namespaces.iter().map(|(it, _)| within.is_none_or(|all| all.contains(it))));
+        if self.awaits_pins() || !places.contains(&true) {
             return 0;
         }
         let is_within = |this: &Self, chunk| {
             let first = this.of_fingerprint(chunk).next();
-            first.is_some_and(|(_, held)| place.flatten().is_none_or(|it| it == held.namespace as usize))
+            first.is_some_and(|(_, held)| places[held.namespace as usize])
         };
         let mut released = 0;
         let missed =
@@ -93,7 +94,7 @@ impl Inventory {
     ///
     /// One that is no more recent than what has been evicted may be that very fragment, and full drives would wear each other out.
     pub fn is_worth_evicting_for(&self, namespace: &Namespace, used: Age) -> bool {
-        let horizons = [None, Some(namespace.clone())];
+        let horizons = [None, Some(namespace.quota_scope())];
         horizons.iter().filter_map(|it| self.horizons.get(it)).all(|horizon| used > horizon.after(AGE_SKEW))
     }
 
