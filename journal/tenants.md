@@ -29,3 +29,8 @@ The first then finds none of them without quotas, and all with quotas of 4 and 8
 
 Retention is a lifetime that the collector derives from the rules, so it covers records that exist already and changes none.
 Byte-hours are not built. They need a total that outlasts nodes, and a counter on each node would bill too little after every restart.
+
+## Encryption
+
+Each record is encrypted with AES-256-GCM from `ring`, under a key of its own. Its salt and tags are in its label, so lengths and the file's layout stay, and plain records still open.
+Encrypting pages would hide headers too, but needs a new layout, and an importer for what is stored. An empty file with the key's fingerprint refuses a wrong key before anything is opened.

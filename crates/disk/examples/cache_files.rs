@@ -19,6 +19,8 @@ fn main() -> std::io::Result<()> {
         capacity_bytes,
         bytes_per_s: None,
         owner: rand::random(),
+        key: std::env::var_os("TENSORKEEL_CACHE_KEY_FILE")
+            .map(|it| tensorkeel_disk::Key::read(it.as_ref()).unwrap()),
     };
     let id = |number: u64| RecordId { chunk: ChunkId(Digest::of(&number.to_le_bytes())), fragment: 0 };
     let contents = vec![7; record_bytes as usize];

@@ -16,6 +16,8 @@ const MAX_KEPT_BUFFERS: usize = 64;
 pub struct Contents {
     pub(crate) buffer: Buffer,
     pub(crate) range: Range<usize>,
+    /// As it is stored.
+    pub(crate) label: Vec<u8>,
 }
 
 impl Deref for Contents {

@@ -151,14 +151,21 @@ impl Drive {
         } else {
             let start = first.offset + HEADER_BYTES + u64::from(first.label_bytes);
             let len = first.content_bytes().min(len) as usize;
-            let pages = pages_around(start..start + len as u64);
+            let pages = pages_around(first.offset..start + len as u64);
             let (mut buffer, at) =
                 (self.device.pool.take(pages.end - pages.start), (start - pages.start) as usize);
             let read = self.device.read(pages.start, &mut buffer, Urgency::Turn);
-            read.map(|()| Some(Contents { buffer, range: at..at + len }))
+            read.map(|()| {
+                Some(Contents {
+                    label: buffer[at - usize::from(first.label_bytes)..at].into(),
+                    buffer,
+                    range: at..at + len,
+                })
+            })
         };
         self.index.lock().unpin(&extents);
-        let shorten = |Contents { buffer, range }| Contents {
+        let shorten = |Contents { buffer, range, label }| Contents {
+            label,
             buffer,
             range: range.start..range.end.min(range.start + len as usize),
         };
@@ -257,7 +264,7 @@ impl Drive {
     ) -> io::Result<Option<Contents>> {
         let mut buffer =
             self.device.pool.take(extents.iter().map(|extent| extent.space_bytes()).sum::<u64>() + 4 * PAGE);
-        let mut range = 0..0_usize;
+        let (mut range, mut label) = (0..0_usize, Vec::new());
         for &extent in extents {
             let pages = pages_around(extent.space());
             let at = range.end.next_multiple_of(PAGE as usize);
@@ -273,6 +280,7 @@ impl Drive {
             }
             let contents =
                 at + HEADER_BYTES as usize + usize::from(extent.label_bytes)..at + extent.bytes as usize;
+            label.extend(&buffer[at + HEADER_BYTES as usize..contents.start]);
             if range.end == 0 {
                 range = contents;
             } else {
@@ -280,7 +288,7 @@ impl Drive {
                 range.end += contents.len();
             }
         }
-        Ok(Some(Contents { buffer, range }))
+        Ok(Some(Contents { buffer, range, label }))
     }
 
     /// Erases the removed pieces of the first segment from `first` on that has any. Returns that segment.

@@ -14,6 +14,7 @@ use tensorkeel_shaper::Shaper;
 use crate::buffer::Pool;
 use crate::device::Device;
 use crate::drive::{Drive, Origin};
+use crate::encryption::{Key, Opener};
 use crate::folder::CacheFile;
 use crate::health::Condition;
 use crate::layout::PAGE;
@@ -33,6 +34,8 @@ pub struct Drives {
     /// In the order of the folders. Those that could not be opened are `None`, and those that are late are not set.
     drives: Vec<OnceLock<Option<Arc<Drive>>>>,
     opening: Mutex<Opening>,
+    key: Option<Key>,
+    pool: Pool,
     /// How many writes of labels alone are waiting for a drive.
     waiting_labels: AtomicUsize,
     /// The records that were found on several drives, each with the folder of a drive that was opened after another.
@@ -54,12 +57,22 @@ impl Drives {
         }
         let (shaper, pool) =
             (Arc::new(Shaper::new(options.bytes_per_s.and_then(NonZeroU64::new))), Pool::default());
-        let folders = options.dirs.len();
+        let (folders, key, own_pool) = (options.dirs.len(), options.key.clone(), pool.clone());
         let mut opening = Opening::start(folders, move |folder, progress| {
             let dir = &options.dirs[folder];
-            let file = CacheFile::open(dir, options.owner, file_bytes)
+            let file = CacheFile::open(dir, options.owner, file_bytes, options.key.as_ref())
                 .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
-            Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone(), progress), file_bytes))
+            let (drive, mut found) =
+                Drive::open(Device::new(file, shaper.clone(), pool.clone(), progress), file_bytes);
+            for (id, label) in &mut found {
+                if let Some(opener) = Opener::of(options.key.as_ref(), *id, label)? {
+                    *label = opener.label()?;
+                }
+            }
+            if let Some((key, folder)) = options.key.as_ref().zip(drive.device.path().parent()) {
+                key.mark(folder)?;
+            }
+            Ok((drive, found))
         });
         let mut opened = Vec::from_iter(std::iter::from_fn(|| opening.next_working()));
         opened.sort_by_key(|(folder, _)| *folder);
@@ -67,6 +80,8 @@ impl Drives {
         let this = Self {
             drives: vec![OnceLock::new(); folders],
             opening: Mutex::new(opening),
+            key,
+            pool: own_pool,
             waiting_labels: AtomicUsize::new(0),
             duplicates: Mutex::default(),
         };
@@ -129,6 +144,18 @@ impl Drives {
     ///
     /// Under the rate cap it yields to turns, unless it has [`Self::precedence`]. Records without contents go before the writes that wait.
     pub fn write(&self, records: &[Record]) -> Result<(), WriteError> {
+        let Some(key) = &self.key else { return self.store(records) };
+        let encrypted = Vec::from_iter(records.iter().map(|record| key.encrypt(record, &self.pool)));
+        let contents = Vec::from_iter(encrypted.iter().map(|(_, contents)| &contents[..]));
+        let stored = |(at, plain): (usize, &Record)| Record {
+            id: plain.id,
+            label: &encrypted[at].0,
+            parts: &contents[at..][..plain.parts.len().min(1)],
+        };
+        self.store(&Vec::from_iter(records.iter().enumerate().map(stored)))
+    }
+
+    fn store(&self, records: &[Record]) -> Result<(), WriteError> {
         let too_long = |record: &Record| {
             record.label.len() > MAX_LABEL_BYTES
                 || record.parts.iter().map(|part| part.len()).sum::<usize>() > MAX_RECORD_BYTES
@@ -196,12 +223,24 @@ impl Drives {
 
     /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
     pub fn read(&self, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
-        self.searched().find_map(|drive| drive.read(id, urgency).transpose()).transpose()
+        let stored = self.searched().find_map(|drive| drive.read(id, urgency).transpose()).transpose();
+        let Some(mut it) = stored? else { return Ok(None) };
+        let opener = Opener::of(self.key.as_ref(), id, &it.label)?;
+        if opener.is_some_and(|opener| !opener.decrypt(&mut it.buffer[it.range.clone()])) {
+            self.remove(&[id]);
+            return Ok(None);
+        }
+        Ok(Some(it))
     }
 
     /// No more than the first `len` bytes of a record's contents, for a turn. They are not checked, and may be anything.
     pub fn read_start(&self, id: RecordId, len: u32) -> io::Result<Option<Contents>> {
-        self.searched().find_map(|drive| drive.read_start(id, len).transpose()).transpose()
+        let stored = self.searched().find_map(|drive| drive.read_start(id, len).transpose()).transpose();
+        let Some(mut it) = stored? else { return Ok(None) };
+        if let Some(opener) = Opener::of(self.key.as_ref(), id, &it.label)? {
+            opener.decrypt_unchecked(&mut it.buffer[it.range.clone()]);
+        }
+        Ok(Some(it))
     }
 
     /// The length of a record's contents. This is cheap.
@@ -342,12 +381,47 @@ mod tests {
     use super::*;
 
     #[test]
+    fn encrypted_records_open_only_with_their_key() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let open = |digit: Option<&str>| {
+            let file = dir.path().join("secret");
+            let key = digit
+                .map(|it| std::fs::write(&file, it.repeat(64)).and_then(|()| Key::read(&file)))
+                .transpose()?;
+            Drives::open(Options {
+                dirs: vec![dir.path().into()],
+                capacity_bytes: 16 << 20,
+                bytes_per_s: None,
+                owner: [0; _],
+                key,
+            })
+        };
+        // It takes two segments.
+        let (id, part) =
+            (RecordId { chunk: ChunkId(Digest::of(b"chunk")), fragment: 1 }, b"plain".repeat(500_000));
+        open(Some("a")).unwrap().0.write(&[Record { id, label: b"label", parts: &[&part, &part] }]).unwrap();
+
+        assert!(crate::encryption::check_key(&dir.path().join("tensorkeel-cache"), None).is_err());
+        assert!(open(Some("z")).err().unwrap().to_string().contains("64 hexadecimal digits"));
+        for wrong in [None, Some("b")] {
+            assert!(open(wrong).err().unwrap().to_string().contains("key is missing or wrong"));
+        }
+
+        let (drives, found) = open(Some("a")).unwrap();
+        assert_eq!(found, [(id, b"label".to_vec())]);
+        assert!(*drives.read(id, Urgency::Turn).unwrap().unwrap() == part.repeat(2));
+        assert_eq!(&*drives.read_start(id, 7).unwrap().unwrap(), b"plainpl");
+    }
+
+    #[test]
     fn of_two_intact_copies_the_one_on_a_late_drive_goes() {
         let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
         let open = |folders: &[&str]| {
             let dirs = Vec::from_iter(folders.iter().map(|it| dir.path().join(it)));
             let capacity_bytes = (dirs.len() as u64) << 22;
-            Drives::open(Options { dirs, capacity_bytes, bytes_per_s: None, owner: [0; _] }).unwrap().0
+            Drives::open(Options { dirs, capacity_bytes, bytes_per_s: None, owner: [0; _], key: None })
+                .unwrap()
+                .0
         };
         let id = RecordId { chunk: ChunkId(Digest::of(b"chunk")), fragment: 1 };
         for folder in ["a", "b"] {

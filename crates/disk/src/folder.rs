@@ -14,6 +14,7 @@ use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use tensorkeel_stored::check_folder;
 use twox_hash::XxHash3_64;
 
+use crate::encryption::{Key, check_key};
 use crate::layout::{Layout, PAGE, SEGMENT_BYTES};
 
 const FOLDER: &str = "tensorkeel-cache";
@@ -41,9 +42,10 @@ impl CacheFile {
     /// Opens or creates the owner's file under `dir`, and deletes every other cache file there.
     ///
     /// One of another size is left as it is, unless `file_bytes` would not hold one of its segments.
-    pub(crate) fn open(dir: &Path, owner: [u8; 16], file_bytes: u64) -> io::Result<Self> {
+    pub(crate) fn open(dir: &Path, owner: [u8; 16], file_bytes: u64, key: Option<&Key>) -> io::Result<Self> {
         let folder = dir.join(FOLDER);
         check_folder(&folder)?;
+        check_key(&folder, key)?;
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         let lock = File::open(&folder)?;
         lock.try_lock().map_err(|error| io::Error::other(format!("the folder is in use: {error}")))?;
@@ -91,18 +93,20 @@ impl CacheFile {
     }
 }
 
-/// Fails if a build of a later format has used any of `dirs`. It changes nothing.
+/// Fails if a build of a later format, or another key, has used any of `dirs`. It changes nothing.
 ///
 /// A drive that fails or hangs passes, since a node can do without it. It is checked again when it is opened.
-pub fn check_formats(dirs: &[PathBuf]) -> io::Result<()> {
+pub fn check_formats(dirs: &[PathBuf], key: Option<&Key>) -> io::Result<()> {
     let (sender, refusals) = channel();
     for folder in dirs.iter().map(|dir| dir.join(FOLDER)) {
-        let sender = sender.clone();
-        std::thread::Builder::new().spawn(move || match check_folder(&folder) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                _ = sender.send(io::Error::new(error.kind(), format!("{}: {error}", folder.display())));
+        let (sender, key) = (sender.clone(), key.cloned());
+        std::thread::Builder::new().spawn(move || {
+            match check_folder(&folder).and_then(|()| check_key(&folder, key.as_ref())) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    _ = sender.send(io::Error::new(error.kind(), format!("{}: {error}", folder.display())));
+                }
+                _ => {}
             }
-            _ => {}
         })?;
     }
     drop(sender);

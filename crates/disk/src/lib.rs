@@ -10,6 +10,7 @@ mod buffer;
 mod device;
 mod drive;
 mod drives;
+mod encryption;
 mod folder;
 mod health;
 mod index;
@@ -27,6 +28,7 @@ use tensorkeel_core::ChunkId;
 
 pub use buffer::{Buffer, Contents, Pool};
 pub use drives::Drives;
+pub use encryption::Key;
 pub use folder::check_formats;
 pub use tensorkeel_shaper::Urgency;
 
@@ -48,6 +50,8 @@ pub struct Options {
     pub bytes_per_s: Option<u64>,
     /// Names the cluster and the node. Files of another owner are deleted.
     pub owner: [u8; 16],
+    /// Encrypts what is written. Folders that have had one cannot be opened without it.
+    pub key: Option<Key>,
 }
 
 /// The name of a record.

@@ -47,8 +47,11 @@ impl Config {
         let unusable = NodeError::doing(format!("use {}", self.data_dir.display()));
         tensorkeel_stored::check_folder(&self.data_dir).map_err(unusable)?;
         Disk::check_format(&self.data_dir).map_err(NodeError::doing("read the saved weights"))?;
-        let dirs = self.cache_disk.as_ref().map_or(&[][..], |disk| &disk.dirs);
-        tensorkeel_disk::check_formats(dirs).map_err(NodeError::doing("use the cache's drives"))?;
+        if let Some(disk) = &self.cache_disk {
+            let key = disk.key().map_err(NodeError::doing("read the cache's key"))?;
+            tensorkeel_disk::check_formats(&disk.dirs, key.as_ref())
+                .map_err(NodeError::doing("use the cache's drives"))?;
+        }
         SavedDirectory::read(&self.data_dir)
     }
 }

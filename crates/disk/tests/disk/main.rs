@@ -60,8 +60,13 @@ impl Host {
         // Not in /tmp, which may be in memory.
         let root = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dirs = (0..drives).map(|drive| root.path().join(drive.to_string())).collect();
-        let options =
-            Options { dirs, capacity_bytes: capacity_bytes as u64, bytes_per_s: None, owner: [1; 16] };
+        let options = Options {
+            dirs,
+            capacity_bytes: capacity_bytes as u64,
+            bytes_per_s: None,
+            owner: [1; 16],
+            key: None,
+        };
         Self { options, _root: root }
     }
 

@@ -108,9 +108,15 @@ pub struct CacheDisk {
     pub bytes_per_s: Option<u64>,
     /// The limit on writes, averaged over the long run.
     pub write_budget_bytes_per_s: Option<u64>,
+    /// Has the key with which the drives are encrypted.
+    pub key_file: Option<PathBuf>,
 }
 
 impl CacheDisk {
+    pub(crate) fn key(&self) -> std::io::Result<Option<tensorkeel_disk::Key>> {
+        self.key_file.as_deref().map(tensorkeel_disk::Key::read).transpose()
+    }
+
     /// The most that the saved directory may take, from a stop until the next start.
     pub fn checkpoint_bytes(&self) -> u64 {
         (self.capacity_bytes / 8).min(1 << 30)

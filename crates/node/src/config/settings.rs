@@ -186,6 +186,12 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub cache_write_budget: Option<String>,
+    // Makes a stolen drive useless. Off because only the operator can keep a key, and it costs processor time
+    // (journal/tenants.md). Set it where drives are not encrypted otherwise.
+    /// Encrypts the cache on disk with the key in this file: 64 hexadecimal digits [default: no encryption]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_CACHE_KEY_FILE", value_name = "FILE")]
+    pub cache_key_file: Option<PathBuf>,
     /// Over how many hosts' drives each chunk is spread: 1 to 12 for data, plus 0 to 4 for parity. It outlasts as many hosts as it has parity. The same on every node [default: 6+2 where that fits, else 3+1]
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
@@ -364,6 +370,7 @@ impl Settings {
                 "at least 1KB a second, such as 14GB for bytes or 112Gbit for bits",
                 rate
             ),
+            key_file: path!(cache_key_file),
             write_budget_bytes_per_s: setting!(
                 cache_write_budget,
                 "at least 1KB a second, such as 300MB for bytes or 2.4Gbit for bits",
@@ -615,7 +622,13 @@ mod tests {
     fn its_size_alone_turns_the_disk_tier_on() {
         let disk = |file| with_file(file, Settings::default()).unwrap().cache_disk;
         let (capacity_bytes, dirs) = (1 << 30, vec!["/data/cache".into()]);
-        let plain = CacheDisk { capacity_bytes, dirs, bytes_per_s: None, write_budget_bytes_per_s: None };
+        let plain = CacheDisk {
+            capacity_bytes,
+            dirs,
+            bytes_per_s: None,
+            key_file: None,
+            write_budget_bytes_per_s: None,
+        };
 
         assert_eq!([disk("cache_dirs = ['/a']"), disk("cache_disk = 0")], [None, None]);
         let spares = |file| with_file(file, Settings::default()).unwrap().spare_bytes_per_s;
@@ -630,6 +643,7 @@ mod tests {
                 capacity_bytes,
                 dirs: vec!["/a".into(), "/b".into()],
                 bytes_per_s: Some(7_000_000_000),
+                key_file: None,
                 write_budget_bytes_per_s: Some(5000),
             })
         );

@@ -217,3 +217,28 @@ fn a_retention_deletes_what_lies_idle_and_keeps_a_prefix_that_is_in_use() {
         Ok(())
     });
 }
+
+#[test]
+fn a_key_encrypts_new_blocks_and_earlier_ones_still_open() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let file = |host| format!("{}/key", sim.data_dir(host));
+        let restart_with = async |digit: &str| {
+            futures::future::try_join_all(sim.running().into_iter().map(|host| sim.terminate(host))).await?;
+            (0..4).try_for_each(|host| std::fs::write(file(host), digit.repeat(64)))?;
+            (0..4).for_each(|host| sim.restart(host));
+            sim.rest(20).await;
+            anyhow::Ok(())
+        };
+        fill(&sim, "plain", 0).await?;
+        (0..4).for_each(|host| sim.add_arg(host, &format!("--cache-key-file={}", file(host))));
+        restart_with("a").await?;
+        fill(&sim, "secret", 1000).await?;
+
+        restart_with("a").await?;
+
+        assert!((0..4).all(|host| on_drives(&sim, host, 1000..1100) == 0));
+        assert_eq!((served(&sim, 0, "plain", 0).await?, served(&sim, 0, "secret", 1000).await?), (80, 80));
+        Ok(())
+    });
+}

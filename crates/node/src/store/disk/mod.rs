@@ -121,11 +121,13 @@ impl Disks {
             (transport.clone(), config.cache_disk.as_ref(), config.cache_stripe.unwrap_or_default());
         let me = links.id();
         let owner = (u128::from(cluster.0) << u64::BITS | u128::from(me.key.0)).to_le_bytes();
+        let key = own.map_or(Ok(None), |own| own.key())?;
         let options = own.map(|own| Options {
             dirs: own.dirs.clone(),
             capacity_bytes: own.capacity_bytes,
             bytes_per_s: own.bytes_per_s,
             owner,
+            key,
         });
         let holder = Holder::start(clock, options)?;
         let exchange = Exchange::start(me, holder.clone(), streams);

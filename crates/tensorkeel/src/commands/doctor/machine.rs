@@ -232,7 +232,13 @@ mod tests {
     fn each_directory_of_the_cache_needs_a_drive_of_its_own_with_enough_space() {
         let fixes = |capacity_bytes, dirs: &[&str], is_running| {
             let dirs = dirs.iter().map(|dir| Path::new(env!("CARGO_MANIFEST_DIR")).join(dir)).collect();
-            let disk = CacheDisk { capacity_bytes, dirs, bytes_per_s: None, write_budget_bytes_per_s: None };
+            let disk = CacheDisk {
+                capacity_bytes,
+                dirs,
+                bytes_per_s: None,
+                key_file: None,
+                write_budget_bytes_per_s: None,
+            };
             String::from_iter(drives(&disk, is_running).filter_map(|finding| finding.fix))
         };
 

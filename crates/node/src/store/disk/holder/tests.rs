@@ -36,8 +36,13 @@ fn restarted(holder: Arc<Holder>, dir: &Path) -> Arc<Holder> {
     };
     settle(&holder);
     drop(holder);
-    let options =
-        Options { dirs: vec![dir.into()], capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _] };
+    let options = Options {
+        dirs: vec![dir.into()],
+        capacity_bytes: 8 << 20,
+        bytes_per_s: None,
+        owner: [0; _],
+        key: None,
+    };
     let holder = Holder::start(Clock::start(), Some(options)).unwrap();
     settle(&holder);
     holder
@@ -50,7 +55,7 @@ fn idle_hours(holder: &Holder, put: &Put) -> u64 {
 fn holder_of(put: &Put) -> (tempfile::TempDir, Arc<Holder>) {
     let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     let dirs = vec![dir.path().into()];
-    let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _] };
+    let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _], key: None };
     let holder = Holder::start(Clock::start(), Some(options)).unwrap();
     assert!(takes_over(&holder, put) && is_relied_on(&holder, put));
     (dir, holder)
@@ -156,7 +161,7 @@ fn an_idle_drive_whose_last_write_has_failed_takes_over_what_it_can_read() {
 fn a_fragment_on_a_failed_drive_is_written_anew_to_one_that_works() {
     let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     let dirs = Vec::from_iter(["a", "b"].map(|it| dir.path().join(it)));
-    let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _] };
+    let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _], key: None };
     let holder = Holder::start(Clock::start(), Some(options)).unwrap();
     let (drives, puts) = (holder.opened_drives().unwrap(), [0, 1, 2].map(|at| put("agent", at)));
     let fork = put("fork", 0);
@@ -183,7 +188,7 @@ fn a_fragment_on_a_failed_drive_is_written_anew_to_one_that_works() {
 fn nothing_is_evicted_to_replace_a_fragment_on_a_failed_drive() {
     let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     let dirs = Vec::from_iter(["a", "b"].map(|it| dir.path().join(it)));
-    let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _] };
+    let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _], key: None };
     let holder = Holder::start(Clock::start(), Some(options)).unwrap();
     let (drives, puts) =
         (holder.opened_drives().unwrap(), Vec::from_iter((0..90).map(|at| put("agent", at))));
