@@ -35,7 +35,6 @@ fn owners_that_are_all_late_get_fewer_questions_than_their_commits_cost() {
         let work = sim.work_during(open_many(100)).await;
 
         let questions = sent(&work, "Directory::Locate") + sent(&work, "Directory::Issued");
-        println!("FIG questions {questions} requests {}", sent(&work, "Directory::Request"));
         // A commit takes four messages.
         assert!(questions < 4 * 100, "{work}");
         Ok(())
@@ -51,10 +50,13 @@ fn a_host_that_leaves_a_large_cluster_does_not_call_on_every_other() {
         for number in 0..60 {
             sim.cache(wards[0]).open(&name(number)).await?.append(blocks(number..number + 1)).await?;
         }
+        // The count is the whole cluster's, so the others' own links with the owners must exist already.
+        for &ward in &wards {
+            join_all((100..116).map(async |absent| drop(sim.cache(ward).read(&name(absent)).await))).await;
+        }
 
         let work = sim.work_during(async { sim.drain(wards[0]).await.expect("others have room") }).await;
 
-        println!("FIG handshakes {}", sent(&work, "handshake"));
         // Each link has two.
         assert!(sent(&work, "handshake") < 2 * 45, "{work}");
         for number in 0..60 {
