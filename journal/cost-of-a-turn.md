@@ -157,3 +157,28 @@ Most of the collapse was work that slowness itself caused.
 
 **A put without its link** was tried, to see what "the first version wins" costs. It had 11.4 messages and 1,351 µs, against 15.2 and 1,457. That saves 7%, and a weaker promise would need a quarter to be worth it.
 It also shows that neither 8 messages nor 600 µs can be had from fewer commits. The profile is flat: no function of ours has over 2% of the machine.
+
+## Messages by kind, with an open at each turn
+
+One run each of `harbor --hosts 40` at b099089b, counted over 8 s with a throwaway patch. Rare kinds are left out.
+
+| messages a turn | sessions | by keys with disks |
+|---|---|---|
+| requests and replies | 4.2 | 4.4 |
+| to and from backups | 5.9 | 7.2 |
+| beats | 0.9 | 0.6 |
+| lookups | | 3.0 |
+| index entries and hints | 0.3 | 0.8 |
+| locating fragments, holders' pings and marks | | 3.5 |
+| all | 11.6 | 20.0 |
+
+The index is 4% of them, so batching it further gains little. A debug build's profile by keys is still flat: a third of the control threads' time is in the kernel, and no function of ours has 1%.
+Two commits a turn are most of the rest: link and append by keys, open and append with sessions.
+
+**One commit a turn was weighed and not built.** An open is linearizable, and supersedes all earlier handles.
+
+| considered | why not |
+|---|---|
+| The home answers the open from its copy | It may have lost the notice of a free, or of an open elsewhere, that has been acknowledged |
+| The owner answers without a backup | It may have been deposed, and only a backup or a clock can tell it |
+| A turn begins on its copy, and its append opens | The only one that saves the messages. But a turn could then list blocks after their free was acknowledged, which is a weaker promise |

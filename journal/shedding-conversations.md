@@ -126,3 +126,46 @@ By keys they serve 57%. The rest of their time goes, by the earlier profile, to 
 The sweep went towards longer queues, and all of that was worse. A slow round trip from 20 ms is the next thing to measure on a quiet machine. On a busy one, runs of it told nothing.
 
 With the window of 12, at 99fbece7, one run each gave 1,482 good turns by keys and 6,163 with sessions. That is 43% and 72% of the 3,455 and 8,543 that the same build gave near capacity.
+
+## Starved nodes that never shed
+
+One run with sessions on a starved machine never shed, and failed 32,060 turns. Starved nodes answer in spurts, and a tick in which no round trip ended counted as one with room.
+A quarter of a second of those made the gate forget that calls had been piling up. Now the last verdict stands while the engine has calls under way and no round trip ends.
+`overload_is_shed_although_starved_owners_answer_in_spurts` sheds nothing without that. It was found by reading, so that run may have had other causes too.
+
+**It is not the whole fix.** Seed 3 below shed only 7% of its turns, while the others waited for 10 s. Their backlog probably lay in the engine, behind a pile of calls that had stopped growing.
+A node cannot tell that from callers that wait for their answers. The engine would have to say how late it is. Shedding any standing pile was not built, since it would fail such callers.
+
+## Shorter queues while shedding
+
+Counting turns for each second showed that over half of the served turns with sessions were late throughout. Round trips settled at 40 ms, so the busiest sessions never caught up.
+The earlier sweep had gone only towards longer queues. Once shedding has begun, the window now narrows from round trips of 10 ms, and the cutoff falls from a wait of 10 ms.
+
+These are single runs of `bench/overload.py --by-keys 10500 --sessions 27000` on a machine of 32 cores, in this order. **It grew faster from run to run**, so compare only the last two rows.
+Four runs with sessions were lost to a time limit, and the peak was not measured. All rows but the first have the fix above.
+
+| good turns a second | by keys | with sessions |
+|---|---|---|
+| as it was (the cores waited 34 s for their host) | 708 | |
+| the window narrows from 10 ms | 951 | |
+| that, with a least window of 6 while shedding | 970 | |
+| 10 ms and 6 also before shedding | 1,055 | |
+| **the window narrows and the cutoff falls from 10 ms** (kept) | 1,625 | 3,643 |
+| the old constants, with ranks by keys from powers of four | 1,146 | 2,945 |
+
+In the burst's last second, those two had 1% and 27% of the served turns late by keys, and 19% and 48% with sessions.
+
+A busy machine did not confirm the gain. These are alternating pairs of a debug build, with the nodes on three cores, at load averages of about 30 to 60. The replayer was up to 2.2 s late.
+
+| old, new | seed 2 | seed 3 | seed 4 |
+|---|---|---|---|
+| good, of 5,000 by keys | 1,400, 1,304 | 13, 8 | 247, 190 |
+| good, of 9,000 with sessions | 2,267, 2,070 | 1,213, 171 | 7, 995 |
+| shed, of those | 4,838, 5,026 | 3,026, 645 | 0, 4,520 |
+| failed turns, with sessions | 0, 0 | 0, 6 | 922, 0 |
+
+Two things were tried and not kept.
+
+- *10 ms before shedding too.* A network with such round trips would have its windows narrowed by any burst.
+- *Ranks from powers of four or eight.* A served turn by keys puts 30 to 60 blocks instead of 16, because conversations come back within the cutoff. Powers of four left 40 to 60. Powers of eight gave 22 in one run on the busy machine.
+  But conversations with one long prompt would then share a rank until they are up to eight times as long, and be shed all together. An engine that names its conversations has no such cost.
