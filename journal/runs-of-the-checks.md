@@ -42,7 +42,7 @@ These runs are of 04f3b44, with new seeds, by someone who wrote none of it. [The
 | `--memory roomy --disks large` | 489,190 | 165 | 0 |
 | `--memory snug` | 396,297 | 475 | 0 |
 
-140,000 seeds of the simulator passed. So did the soak without disks, and 488,715 calls [on separate machines](../docs/separate-machines.md#partitions-with-every-call-judged).
+140,000 seeds of the simulator passed. So did the soak without disks, and 488,715 calls [on separate machines](runs-on-separate-machines.md#every-call-judged).
 
 One change to eviction came later (c84a710), and its author repeated only part of this. `--secure --disks large`, `roomy` and `snug` ran for 15 to 18 minutes each, with no violation in 5,965,156 operations, and 100,000 seeds of the simulator passed.
 

@@ -15,7 +15,7 @@ Each figure is one run, of seeds 1, 2 and 3. The model's tail for reading idle s
 | **by keys, with disks** | **511, 500** | 3.1, 2.6 | under 0.000001 |
 | with disks, at half the size | 519, 466, 527 | | |
 | the same by keys | 512, 462, 467 | | |
-| with disks, on [16 separate machines](../docs/separate-machines.md#a-working-day-from-disk) | 589, 538, 583 | 4.8, 4.7, 5.2 | 0 |
+| with disks, on [16 separate machines](runs-on-separate-machines.md#a-working-day-from-disk) | 589, 538, 583 | 4.8, 4.7, 5.2 | 0 |
 
 The drives took 1.02 times the bytes that were appended. The rows in bold are of a machine of 32 cores, and lack seed 3. The other rows of one machine had 8 cores.
 
@@ -47,7 +47,7 @@ Each figure is one run, of seeds 1, 2 and 3, at full size on a machine of 32 cor
 |---|---|---|---|
 | `workday-faults`: a host killed, one wiped, one paused | 583, 752, 602 | at most 23 blocks | 1,081, 900 and 951 ms, and a `miss_ratio` of 0.002: met |
 | the same by keys | 603, 638, 604 | at most 23 blocks | the same: met |
-| with a host [destroyed for good](../docs/separate-machines.md#a-machine-destroyed), on 16 machines | 745, 715, 747 | at most 342 blocks | the same: met |
+| with a host [destroyed for good](runs-on-separate-machines.md#a-machine-destroyed), on 16 machines | 745, 715, 747 | at most 342 blocks | the same: met |
 | `turns-rolling --announce-stops` | 240, 54, 147 | none | 300 ms and no miss: met |
 | `turns-rolling`, seed 1 | 1,084 | none | |
 | `failover` with disks, on 8 cores | 183, 173, 131 | at most 3 blocks | a `miss_ratio` of 0.0001: met |
@@ -84,7 +84,7 @@ Each figure is one run on a quiet machine of 32 cores. Whole runs of `turns`, `t
 | `samples`, tail over floor | 0.83, 0.85, on two seeds | 1.5: met |
 | `failover` without disks, `miss_ratio`, mean of four runs on 8 cores | 0.00045, 0.00047, 0.00047 | 0.0005: **missed** by 3 of the 12 runs, at worst with 0.0006 |
 
-The two `turns-capped` ran side by side, on half of the cores each. [On separate machines](../docs/separate-machines.md#turns-on-capped-links), `samples` meets its goal and the packed `turns-capped` does not.
+The two `turns-capped` ran side by side, on half of the cores each. [On separate machines](runs-on-separate-machines.md#turns-on-capped-links), `samples` meets its goal and the packed `turns-capped` does not.
 
 The default [`processors`](../docs/configuration.md) leaves most of a host to its engines. That costs time only on links faster than 100 Gbit/s: with 28 instead of 12, the tail of `turns` is a quarter shorter.
 Eight processes that spin beside the nodes [changed little](a-faster-fetch.md#a-budget-of-processors).
