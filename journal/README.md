@@ -23,7 +23,7 @@ Decisions: [one store](one-store.md), [the allocator](arena-allocator.md), [slab
 
 ## Disks
 
-Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md).
+Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [small chunks](small-chunks-on-disk.md).
 
 **What its bugs taught.** Repair that news sets off [misses what it does not hear of](bugs/repair-may-miss-a-chunk.md). One loop that compares files with a record replaced three algorithms. Judge a drive by [the calls that have not returned](bugs/hung-drive.md).
 
@@ -59,7 +59,7 @@ Decisions: [the first build](first-build.md), [local clusters](local-clusters.md
 
 ## Figures
 
-See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
+See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
 
 ## Bugs
 
