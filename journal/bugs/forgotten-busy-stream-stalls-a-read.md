@@ -15,4 +15,5 @@ A helper probes its legs too. `TCP_USER_TIMEOUT` would be simpler, but it also e
 **Cost.** Such a read still loses about 2.5 s. An outage of the network that long now breaks the streams that wait, except those of saves.
 An idle relay sends a probe a second on each leg, and a helper hangs up on unacknowledged bytes after 2.5 s instead of 2 s.
 
-**Still open.** A write that is blocked on such a stream is not probed, and waits out its timeout. No fix was tried. `a_write_to_a_forgotten_stream_breaks_before_its_timeout` is expected to fail.
+**Writes** are probed in the same way, below the cipher, since sealed bytes cannot be offered to it twice. The tests are `a_write_to_a_forgotten_stream_breaks_before_its_timeout`
+and `a_write_to_a_callee_that_only_does_not_read_waits_out_its_timeout`. Neither uses TLS or `sendfile`.
