@@ -64,3 +64,5 @@ See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the
 ## Bugs
 
 Each has a file in the folder `bugs`, with its cause, its fix and what that costs. Earlier ones were found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md).
+
+Retries can keep a fleet late: [late owners get a storm of questions](bugs/late-owners-get-a-storm-of-questions.md).

@@ -82,3 +82,17 @@ Its tail was 509 ms and a block cost 471 B, where an EPYC had given 13 to 179 ms
 - An append succeeded with both backups paused, because its owner had gone on alone. We first took that for the test's mistake (f0fd110). It was [a real fault](fencing.md), which separate machines then showed.
 - Four tests of hybrids expected 1,088 cached tokens and got 864. Without AVX512-BF16 vLLM keeps a smaller state, and so picks smaller blocks.
 - `what_two_hosts_have_just_put_is_found_from_a_third_…` missed a key once, at a load average of 200. It did not recur in 24 runs, and **is not explained**.
+
+## `workday` at 43b27bdb
+
+Release builds without LTO, on a quiet machine of 32 cores, against 8c60e2a9.
+
+| | `tail_ms` | `p50_ms` | the nodes' ms a turn | goal for the tail |
+|---|---|---|---|---|
+| with disks | 366, 347, 352 | 2.1, 2.0, 2.2 | 17.0, 14.1, 17.4 | 380: met |
+| and `--router picker` | 146, 120, 147 | 3.0, 2.8, 3.1 | 12.9, 10.4, 13.4 | 225: met |
+| and `--hint-ms 200` | 59, 23, 78 | 3.1, 2.9, 3.0 | 14.3, 11.1, 14.6 | 150: met |
+| 0.1.0, alternately | 498, 454, 451 | 1.1, 1.2, 1.2 | 11.1, 10.6, 11.9 | |
+
+These are the first 35 s of `workday --shrink 4`, with seeds 9501 to 9503. No block was missed. The whole trace may be slower.
+**The median and the processor time are worse than in 0.1.0.** Idle sessions are now packed, and the replayer now opens its session at every turn.

@@ -34,3 +34,7 @@ Byte-hours are not built. They need a total that outlasts nodes, and a counter o
 
 Each record is encrypted with AES-256-GCM from `ring`, under a key of its own. Its salt and tags are in its label, so lengths and the file's layout stay, and plain records still open.
 Encrypting pages would hide headers too, but needs a new layout, and an importer for what is stored. An empty file with the key's fingerprint refuses a wrong key before anything is opened.
+
+## What encryption costs
+
+Three alternating pairs of the example `cache_files DIR 268435456 700000`, in a development build on a busy machine. Writes fell from 819 to 1,311 MB/s to 666 to 812, and one reader from 1,182 to 1,377 to 927 to 1,077. That is 0.21 to 0.29 processor seconds more a GB.
