@@ -98,6 +98,18 @@ def test_a_request_that_is_not_announced_does_not_silence_the_text_that_it_begin
     assert all(record.tokens for record in found.values())
 
 
+@pytest.mark.parametrize(("salt", "is_stored"), [("plain", True), ("tenant:a", False), ("tenant:a b", False)])
+def test_nothing_of_a_tenants_request_is_stored_outside_its_namespaces(salt, is_stored):
+    request = SimpleNamespace(**vars(request_of(4)) | {"cache_salt": salt})
+    with cluster_of(1) as cluster:
+        tokens = Tokens(Layer(cluster.socket(0)), "model", 2)
+        tokens.begin(request)
+        tokens.end(request)
+        tokens.find()
+
+        assert bool(cluster.connect().namespaces()) == is_stored
+
+
 def test_a_key_that_was_given_up_on_is_looked_up_again_once_the_next_is_found():
     request, found = request_of(2), {}
     with cluster_of(2) as cluster:

@@ -148,6 +148,18 @@ def test_different_salts_share_nothing(cluster):
         assert list(map(driver.look_up, salted)) == [2, 0, 0]
 
 
+def test_the_salt_names_the_tenant_and_a_malformed_one_stores_nothing(cluster):
+    named, malformed = (
+        [replace(key, cache_salt=f"tenant:{it}") for key in keys_of(TINY)] for it in ("a", "a b")
+    )
+    with closing(Driver(cluster.socket(0))) as driver:
+        assert driver.store(named, [torch.ones(64)] * 2)
+        assert not driver.store(malformed, [torch.ones(64)] * 2)
+
+        assert [driver.look_up(named), driver.look_up(malformed)] == [2, 0]
+    assert [it["tenant"] for it in cluster.connect().tenants()] == ["a"]
+
+
 def test_vllm_on_another_host_gets_the_prefix_through_lmcache(cluster):
     with (
         running(

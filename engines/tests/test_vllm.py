@@ -69,6 +69,17 @@ def test_the_salt_names_the_tenant(site, session):
     assert {it["tenant"]: it["memory_bytes"] for it in site.client.tenants()}[tenant] > 0
 
 
+def test_a_salt_that_fails_to_name_its_tenant_stores_nothing(site):
+    tokens, puts = prompt("malformed"), len(calls(site.first, "put"))
+    for session in (None, "malformed"):
+        site.first.generate(tokens, session, cache_salt="tenant:acme inc")
+        site.first.forget()
+
+        assert site.first.generate(tokens, session, cache_salt="tenant:acme inc").cached_tokens == 0
+        site.first.forget()
+    assert len(calls(site.first, "put")) == puts
+
+
 @pytest.mark.parametrize("session", [None, "salted"])
 def test_different_salts_share_nothing(site, session):
     tokens = prompt(f"salted {session}")

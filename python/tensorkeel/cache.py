@@ -104,7 +104,7 @@ class Cache(CacheHandle):
 
         ``freed_with`` is the namespace and the name of a session that has been opened. Its `free` removes
         what this stores, unless a put for another session or for none has named any of the same keys.
-        ``after`` is then ignored.
+        ``after`` is then ignored. The session is that of this cache's tenant.
         """
         return self._native.put(keys, buffers, after, freed_with, timeout).wait()
 
@@ -167,9 +167,13 @@ class Cache(CacheHandle):
         """Says that this engine has moved on to other weights.
 
         Unless somebody else here goes on using the namespace, this node then evicts its blocks first.
+        Without a tenant, that goes for all tenants' blocks too.
         """
         self._native.leave(timeout).wait()
 
     def drop(self, *, timeout: float | None = None) -> int:
-        """Frees every session, pinned or not, and drops every put block. Returns the number of sessions."""
+        """Frees every session, pinned or not, and drops every put block. Returns the number of sessions.
+
+        Without a tenant, it does so for every tenant of the namespace too.
+        """
         return self._native.drop(timeout).wait()

@@ -14,7 +14,7 @@ import numpy
 import pytest
 import tensorkeel as tk
 from support import KIB, MIB, TIMEOUT_S, fresh, until
-from tensorkeel.engines import identity
+from tensorkeel.engines import identity, tenants
 from tensorkeel.engines.checkout import checkout, open_weights
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
@@ -269,3 +269,27 @@ def test_a_name_that_has_come_to_mean_other_weights_shares_neither_checkout_nor_
         assert identity.weights_at(checkout(client, "reused", "1")) != identity.weights_at(old)
         with pytest.raises(ValueError, match="other contents"):
             open_weights(client, old)
+
+
+def test_a_tenants_checkpoint_goes_with_its_own_session(lone_node: tk.LocalCluster) -> None:
+    plain, acme = (lone_node.connect().cache("model", tenant=name) for name in (None, "acme"))
+    keys, buffers = fresh(2, KIB)
+    with closing(Layer(lone_node.socket(0), TIMEOUT_S)) as layer:
+        context = Context(layer, tenants.namespace_of("acme", "model"), KIB, "agent")
+        context.find([b"prompt"])
+        assert context.save_checkpoint(0, keys, buffers, is_latest=False)
+
+    plain.free("agent")
+    assert (len(plain.resolve(keys)), len(acme.resolve(keys))) == (0, 2)
+    acme.free("agent")
+    assert len(acme.resolve(keys)) == 0
+
+
+def test_a_salt_that_fails_to_name_a_tenant_is_not_taken_for_none(caplog: pytest.LogCaptureFixture) -> None:
+    assert not any(map(tenants.is_malformed, [None, "", "tenant", "tenant:a", "tenant:a:b/c d"]))
+    assert not caplog.text
+    assert all(
+        map(tenants.is_malformed, ["tenant:", "tenant:a b:hidden", "tenant:a\n", "tenant:" + "a" * 65])
+    )
+    assert "cache_salt" in caplog.text
+    assert "hidden" not in caplog.text

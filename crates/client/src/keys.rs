@@ -37,13 +37,15 @@ impl Cache {
     /// As [`Self::put`], for blocks that belong to the session `name` in `namespace`, which has been opened.
     ///
     /// Its free removes those that this stores, unless a put for another session or for none has named any of their keys.
+    /// The session is that of this cache's tenant.
     pub async fn put_for(
         &self,
         namespace: &str,
         name: &str,
         blocks: Vec<(Key, Bytes)>,
     ) -> Result<Vec<Version>> {
-        let session = SessionId { namespace: Namespace::new(namespace)?, name: Name::new(name)? };
+        let namespace = self.namespace().sibling(Namespace::new(namespace)?)?;
+        let session = SessionId { namespace, name: Name::new(name)? };
         self.put_with(None, blocks, Some(Attachment { session, was_opened: true })).await
     }
 

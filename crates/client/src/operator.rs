@@ -61,8 +61,15 @@ impl Client {
 }
 
 impl Cache {
-    /// As [`Client::sessions`], for this namespace.
+    /// As [`Client::sessions`], for this namespace and tenant.
     pub async fn sessions(&self) -> Result<Vec<SessionInfo>> {
+        let mut sessions = self.covered_sessions().await?;
+        sessions.retain(|info| self.namespace().contains(&info.session.namespace));
+        Ok(sessions)
+    }
+
+    /// The sessions that [`Self::drop_all`] would free.
+    pub async fn covered_sessions(&self) -> Result<Vec<SessionInfo>> {
         self.client.sessions_in(Some(self.namespace().clone())).await
     }
 
@@ -89,6 +96,7 @@ impl Cache {
 
     /// Frees every session, pinned or not, and drops every block that was put. Returns the number of sessions.
     ///
+    /// Without a tenant, it does so for every tenant of the namespace too.
     /// What is written meanwhile may stay. After `Unconfirmed` part of it is gone, and the call can be repeated.
     pub async fn drop_all(&self) -> Result<u64> {
         let deadline = self.client.deadline();

@@ -77,15 +77,25 @@ pub struct Vitals {
     pub replicas: Vec<ReplicaView>,
 }
 
-/// What a node's engines have got of one model's cache.
+/// What a node's engines have got of one tenant's cache for one model.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hits {
     /// The weights that an adapter's namespace names, or all of any other namespace.
     pub model: String,
+    /// Its name, if there is one. An overview adds up a node's smaller tenants as `(others)`.
+    pub tenant: String,
     /// Blocks, for each [`Origin`].
     pub blocks: [u64; 3],
     /// The tokens in them, where the namespace says how many a block has.
     pub tokens: u64,
+}
+
+impl Hits {
+    /// Counts `more` too.
+    pub fn add(&mut self, more: &Self) {
+        self.blocks.iter_mut().zip(more.blocks).for_each(|(count, more)| *count += more);
+        self.tokens += more.tokens;
+    }
 }
 
 /// Where a turn's block came from.

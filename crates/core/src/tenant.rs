@@ -85,6 +85,19 @@ impl Namespace {
             || text.ends_with('/') && other.0.as_str().starts_with(text) && self.without_tenant().is_empty()
     }
 
+    /// Whether it [contains](Self::contains) `other`, or that is some tenant's form of it. Drops and leaves go so far.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.contains(other) || self.tenant().is_none() && self.0.as_str() == other.without_tenant()
+    }
+
+    /// What a caller in this namespace means by `other`: its own tenant's form, unless that names a tenant.
+    pub fn sibling(&self, other: Self) -> Result<Self> {
+        match Tenant::of(self) {
+            Some(tenant) if other.tenant().is_none() => tenant.namespace(&other),
+            _ => Ok(other),
+        }
+    }
+
     /// The namespace against whose quota it counts: its tenant's root, or else itself.
     #[must_use]
     pub fn quota_scope(&self) -> Self {

@@ -97,7 +97,7 @@ pub(crate) async fn follow(
     rules: &Rulebook,
 ) -> NodeError {
     while let Some(mut update) = updates.next().await {
-        rules.update(update.rules.take());
+        rules.update(update.rules.clone());
         update.forgotten.iter().for_each(|node| links.remove_member(*node));
         update.members.iter().for_each(|member| links.set_member(member));
         if !update.members.is_empty() || !update.forgotten.is_empty() {

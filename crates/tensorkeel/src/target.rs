@@ -91,8 +91,7 @@ pub(crate) struct SessionTarget {
 impl SessionTarget {
     pub(crate) async fn cache(&self, client: &Client) -> anyhow::Result<Cache> {
         if let Some(namespace) = &self.namespace {
-            let cache = client.cache(namespace)?;
-            return Ok(self.tenant.as_ref().map_or(Ok(cache.clone()), |tenant| cache.for_tenant(tenant))?);
+            return cache_of(client, namespace, self.tenant.as_deref());
         }
         let mut sessions = client.sessions().await?;
         sessions.retain(|info| info.session.name.as_str() == self.session);
@@ -108,6 +107,11 @@ impl SessionTarget {
             ),
         }
     }
+}
+
+pub(crate) fn cache_of(client: &Client, namespace: &str, tenant: Option<&str>) -> anyhow::Result<Cache> {
+    let cache = client.cache(namespace)?;
+    Ok(tenant.map_or(Ok(cache.clone()), |tenant| cache.for_tenant(tenant))?)
 }
 
 /// The metadata store.

@@ -191,9 +191,9 @@ class TensorkeelAdapter(L2AdapterInterface):
     def _by_namespace(self, keys: list[Any]) -> dict[str, list[Any]]:
         groups = defaultdict(list)
         for key in dict.fromkeys(keys):
-            groups[key.model_name, key.kv_rank, key.object_group_id, tenants.in_salt(key.cache_salt)].append(
-                key
-            )
+            if not tenants.is_malformed(key.cache_salt):
+                tenant = tenants.in_salt(key.cache_salt)
+                groups[key.model_name, key.kv_rank, key.object_group_id, tenant].append(key)
         return {
             tenants.namespace_of(tenant, namespace): members
             for (*source, tenant), members in groups.items()

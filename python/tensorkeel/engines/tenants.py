@@ -1,8 +1,11 @@
 """A request names its tenant in its cache salt, which keeps tenants apart in the engine's own cache too."""
 
+import logging
 import re
+from functools import cache
 
 _SALT = re.compile(r"tenant:([A-Za-z0-9._-]{1,64})(:|\Z)")
+_MAX_WARNINGS = 64
 
 
 def in_salt(salt: str | None) -> str | None:
@@ -11,6 +14,23 @@ def in_salt(salt: str | None) -> str | None:
     return found[1] if found else None
 
 
+def is_malformed(salt: str | None) -> bool:
+    """Whether it sets out to name a tenant, and fails. No erasure would reach that request's blocks."""
+    if not salt or not salt.startswith("tenant:") or in_salt(salt):
+        return False
+    _warn(hash(salt) % _MAX_WARNINGS)
+    return True
+
+
 def namespace_of(tenant: str | None, namespace: str) -> str:
     """The full name of what ``client.cache(namespace, tenant=tenant)`` uses."""
     return namespace if tenant is None else f"~tenant/{tenant}/{namespace}"
+
+
+@cache
+def _warn(_: int) -> None:
+    """It does not show the salt, which may be a secret."""
+    logging.getLogger("tensorkeel").warning(
+        "tensorkeel: a request does not use the shared cache, because its cache_salt begins with 'tenant:' "
+        "and names none. A name has 1 to 64 ASCII letters, digits, dots, hyphens and underscores."
+    )

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
-use crate::{KeyId, Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRules};
+use crate::{Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRules};
 
 /// What an operator can ask.
 ///
@@ -13,7 +13,7 @@ use crate::{KeyId, Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRules}
 /// that it has given up cannot reach a later session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
-    /// Answers every session, or those of one namespace, as their owners list them. Of a long list it answers a part.
+    /// Answers every session, or those that a namespace covers, as their owners list them. Of a long list it answers a part.
     Sessions(Option<Namespace>),
     /// Says for how long a session is kept, if it is this incarnation. Otherwise it answers the one to name.
     Retain(SessionId, Option<Stamp>, Retention),
@@ -21,7 +21,7 @@ pub enum OperatorRequest {
     Namespaces,
     /// Sets or removes the bytes that a namespace may hold on each node.
     Quota(Namespace, Option<u64>),
-    /// Lists a namespace's sessions and chains, and answers a pin for that list.
+    /// Lists the sessions and chains that a namespace covers, and answers a pin for that list.
     PrepareDrop(Namespace),
     /// Frees what is on that list. Answers the number of sessions.
     Drop(PinId),
@@ -63,7 +63,7 @@ pub enum OperatorResponse {
     /// Sessions and chains with their incarnations, from their owner, and whether more follow.
     Listed(Vec<(SessionInfo, Stamp)>, bool),
     /// The chains that have inherited, from their owner. Each has its incarnation, and a digest of the chain that it branched from.
-    Heirs(Vec<(KeyId, Stamp, u64)>),
+    Heirs(Vec<(SessionId, Stamp, u64)>),
     /// Tenants, by their names.
     Tenants(Vec<TenantInfo>),
     /// A tenant has been erased.

@@ -172,6 +172,8 @@ impl Directory {
     pub(crate) fn update(self: &Rc<Self>, update: Update) {
         let members_changed = !update.members.is_empty() || !update.forgotten.is_empty();
         self.drive(|machine, now| {
+            let tenants = update.rules.into_iter().flat_map(|rules| rules.tenants);
+            tenants.filter(|(_, it)| it.erasures > 0).for_each(|(tenant, _)| machine.note_erased(tenant));
             machine.handle_update(now, update.members, &update.forgotten, &update.shards)
         });
         self.catalog.set_bystander(self.is_ward());

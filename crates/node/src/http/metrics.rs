@@ -1,17 +1,19 @@
 //! One node's figures in Prometheus's text format. No label holds a session's name, so the series are few.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use tensorkeel_core::PROTOCOL_VERSION;
-use tensorkeel_core::inspect::{Histogram, ReplicaView};
+use tensorkeel_core::inspect::{Histogram, Hits, ReplicaView};
 
 use crate::history::unix_ms;
 use crate::inspect::{Counts, Figures, Kind};
 
 pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
+/// Unless it `names_tenants`, their figures are added to those without a tenant.
 #[rustfmt::skip]
-pub(super) fn render(figures: &Figures) -> String {
+pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
     let Figures { status, counts, replicas, .. } = figures;
     let (mut out, rdma) = (Exposition::default(), status.rdma.clone().unwrap_or_default());
     let build = format!("version=\"{}\",protocol=\"{PROTOCOL_VERSION}\"", env!("CARGO_PKG_VERSION"));
@@ -81,10 +83,11 @@ pub(super) fn render(figures: &Figures) -> String {
         let outcomes = [("found", blocks.found), ("missed", blocks.missed), ("shed", blocks.shed)];
         out.family(name, help, outcomes.map(|(outcome, count)| (label("outcome", outcome), count)));
     }
-    let hits = Vec::from_iter(figures.hits.iter().map(|(namespace, hits)| {
-        let tenant = label("tenant", namespace.tenant().unwrap_or_default());
-        (format!("{},{tenant},{}", label("model", &hits.model), label("cache", namespace.without_tenant())), hits)
-    }));
+    let mut hits = BTreeMap::<String, Hits>::new();
+    for (namespace, own) in &figures.hits {
+        let tenant = label("tenant", namespace.tenant().filter(|_| names_tenants).unwrap_or_default());
+        hits.entry(format!("{},{tenant},{}", label("model", &own.model), label("cache", namespace.without_tenant()))).or_default().add(own);
+    }
     let tiers = hits.iter().flat_map(|(labels, it)| {
         ["local", "peer", "disk"].map(|tier| format!("{labels},{}", label("tier", tier))).into_iter().zip(it.blocks)
     });

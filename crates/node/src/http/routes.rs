@@ -90,7 +90,10 @@ impl Routes {
                 StatusCode::UNAUTHORIZED,
                 "give the token of --http-token-file, as a bearer token or as a password",
             ),
-            "/metrics" => Ok((metrics::CONTENT_TYPE, metrics::render(&*self.bridge.metrics().await?).into())),
+            "/metrics" => {
+                let text = metrics::render(&*self.bridge.metrics().await?, self.token.is_some());
+                Ok((metrics::CONTENT_TYPE, text.into()))
+            }
             _ if !self.public && !is_local(request, client) => refuse(
                 StatusCode::FORBIDDEN,
                 "this is served only to localhost: use a tunnel, or start the node with --http-public",

@@ -1,6 +1,7 @@
 //! Counts the blocks that engines get, by model, tenant and origin.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
@@ -14,6 +15,8 @@ use crate::engines::Engine;
 const MAX_NAMESPACES: usize = 256;
 /// Streams that are abandoned would pile up, so at this many all are dropped.
 const MAX_STREAMS: usize = 4096;
+/// An overview has a thousand nodes' hits each second, so it names the tenants of only so many namespaces on each.
+const MAX_NAMED: usize = 16;
 
 /// This node's hits.
 #[derive(Default)]
@@ -78,14 +81,19 @@ impl HitCounter {
         *views += 1;
         let (used, counts) = blocks.entry(namespace).or_default();
         *used = *views;
-        add(counts, engine.take_origins(view));
+        counts.iter_mut().zip(engine.take_origins(view)).for_each(|(count, more)| *count += more);
     }
 
     pub(crate) fn by_namespace(&self) -> BTreeMap<Namespace, Hits> {
         let hits = |namespace: &Namespace, blocks: [u64; 3]| {
             let name = namespace.without_tenant();
             let (model, block_tokens) = of_adapter(name).unwrap_or((name, 0));
-            Hits { model: model.into(), blocks, tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens) }
+            Hits {
+                model: model.into(),
+                tenant: namespace.tenant().unwrap_or_default().into(),
+                blocks,
+                tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens),
+            }
         };
         self.0
             .borrow()
@@ -95,12 +103,15 @@ impl HitCounter {
             .collect()
     }
 
-    pub(crate) fn by_model(&self) -> Vec<Hits> {
+    pub(crate) fn by_model_and_tenant(&self) -> Vec<Hits> {
         let mut models = BTreeMap::new();
-        for Hits { model, blocks, tokens } in self.by_namespace().into_values() {
-            let all = models.entry(model.clone()).or_insert(Hits { model, ..Hits::default() });
-            add(&mut all.blocks, blocks);
-            all.tokens += tokens;
+        let mut all = Vec::from_iter(self.by_namespace().into_values());
+        all.sort_by_key(|it| Reverse(it.blocks.iter().sum::<u64>()));
+        for (place, hits) in all.iter().enumerate() {
+            let is_named = place < MAX_NAMED || hits.tenant.is_empty();
+            let (model, tenant) = (&*hits.model, if is_named { &hits.tenant } else { "(others)" });
+            let none = || Hits { model: model.into(), tenant: tenant.into(), ..Hits::default() };
+            models.entry((model, tenant)).or_insert_with(none).add(hits);
         }
         models.into_values().collect()
     }
@@ -108,10 +119,6 @@ impl HitCounter {
 
 fn stream(engine: &Engine, pin: PinId) -> (usize, PinId) {
     (std::ptr::from_ref(engine).addr(), pin)
-}
-
-fn add(counts: &mut [u64; 3], more: [u64; 3]) {
-    counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
 }
 
 /// The weights and a block's tokens in `engine/weights/dtype/b16/r0/digest`, as Python's `identity.namespace` writes it.

@@ -201,7 +201,7 @@ impl Inspector {
                 .iter()
                 .map(|it| it.missed + it.shed)
                 .sum(),
-            hits: self.hits.by_model(),
+            hits: self.hits.by_model_and_tenant(),
             turn_waits: counts.turn_waits,
             replicas: self.weights.replicas(),
         }

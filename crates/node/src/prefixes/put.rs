@@ -53,6 +53,9 @@ impl Prefixes {
         if attachment.as_ref().is_some_and(|it| it.session.as_chain().is_some()) {
             return Err(Error::Invalid("that session's name is reserved for blocks that were put".into()));
         }
+        if attachment.as_ref().is_some_and(|it| it.session.namespace.tenant() != namespace.tenant()) {
+            return Err(Error::Invalid("blocks can be put only for a session of their own tenant".into()));
+        }
         let rank = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
         let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();

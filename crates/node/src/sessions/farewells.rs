@@ -104,7 +104,7 @@ impl Sessions {
 
     /// Notices have usually left none to ask about.
     async fn recheck_chains(&self, namespace: &Namespace, deadline: Instant) -> Result<()> {
-        let is_concerned = |id: &SessionId| id.namespace == *namespace && id.as_chain().is_some();
+        let is_concerned = |id: &SessionId| namespace.covers(&id.namespace) && id.as_chain().is_some();
         let mut chains = HashSet::from_iter(self.holdings.locks.busy().into_iter().filter(is_concerned));
         walk(&self.holdings.copies, |id, _| chains.extend(is_concerned(id).then(|| id.clone()))).await;
         let unreachable = RefCell::new(HashSet::default());

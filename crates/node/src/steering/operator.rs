@@ -304,7 +304,7 @@ impl Operator {
         let (state, owner) =
             state.zip(owner).ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
         let sessions = state.sessions_after(wanted.after.clone()).filter(|(id, _)| {
-            namespace.is_none_or(|it| it.contains(&id.namespace))
+            namespace.is_none_or(|it| it.covers(&id.namespace))
                 && (wanted.first..=wanted.last).contains(&id.slot())
         });
         let infos = sessions.map(|(id, session)| {
@@ -333,8 +333,10 @@ impl Operator {
         let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
         let state = directory.state_at(config.shard.0).filter(|_| is_current);
         let state = state.ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
-        let chains = state.sessions().filter(|(id, _)| namespace.contains(&id.namespace));
-        let heirs = chains.filter_map(|(id, it)| Some((id.as_chain()?, it.incarnation, it.origin?.get())));
+        let chains =
+            state.sessions().filter(|(id, _)| id.as_chain().is_some() && namespace.covers(&id.namespace));
+        let heirs =
+            chains.filter_map(|(id, it)| it.origin.map(|origin| (id.clone(), it.incarnation, origin.get())));
         Ok(OperatorResponse::Heirs(heirs.collect()))
     }
 
@@ -430,7 +432,7 @@ impl Operator {
         let take = |answer| if let OperatorResponse::Heirs(heirs) = answer { Some(heirs) } else { None };
         let all = self.list_shards(question, take, deadline).await?;
         let heirs = all.into_iter().filter(|(.., origin)| origins.contains(origin));
-        Ok(heirs.map(|(head, incarnation, _)| (SessionId::chain(namespace, head), incarnation)).collect())
+        Ok(heirs.map(|(chain, incarnation, _)| (chain, incarnation)).collect())
     }
 
     /// The answers of all the members that give one.

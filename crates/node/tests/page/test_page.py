@@ -131,6 +131,12 @@ def test_turns_by_keys_are_shown(page: Page) -> None:
 
         expect(page.locator("#p50")).to_contain_text("ms")
         expect(page.locator("#saved")).to_contain_text("blocks saved")
+        expect(page.locator("#tenants")).to_be_hidden()
+
+        cluster.connect(1).cache(NAMESPACE, tenant="acme").put(keys[:2], keys[:2])
+        reader.cache(NAMESPACE, tenant="acme").resolve(keys)
+        expect(page.locator("#tenants")).to_be_visible()
+        expect(page.locator("#tenants tr").last).to_contain_text("acme 0% local · 100% from peers")
         shoot(page, "keys")
 
 

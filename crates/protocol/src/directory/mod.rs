@@ -160,6 +160,11 @@ impl Directory {
         self.out.transfers.piece_size = chunks;
     }
 
+    /// An erasure of `tenant` has begun at some time. This must come before the news of any later death.
+    pub fn note_erased(&mut self, tenant: tensorkeel_core::Tenant) {
+        self.topology.erased.insert(tenant);
+    }
+
     /// Whether a large state is on its way to or from this node.
     pub fn is_transferring(&self) -> bool {
         !self.out.transfers.is_idle()

@@ -159,7 +159,7 @@ fn a_recovered_list_goes_after_its_time_however_much_it_is_used() {
     world.retain(&lost, Retention::Pinned);
     world.run(500);
     let (id, shard) = (lost.recovered(), shard_of(&lost));
-    world.shards[shard].state = world.shards[shard].state.recovered(2);
+    world.shards[shard].state = world.shards[shard].state.recovered(2, &Default::default());
     world.take_over(shard);
 
     for _ in 0..RECOVERED_FOR.as_secs() {

@@ -336,7 +336,7 @@ impl<P: Payload, T> Table<P, T> {
 
     /// The entries of `namespace` at these `positions`; `None` past the last.
     pub fn entries_of(&self, namespace: &Namespace, positions: Range<usize>) -> Option<Vec<EntryId>> {
-        let is_ours = |entry: &Entry<P, T>| entry.session().is_some_and(|it| it.namespace == *namespace);
+        let is_ours = |entry: &Entry<P, T>| entry.session().is_some_and(|it| namespace.covers(&it.namespace));
         let entries = self.entries.get(positions.start..)?.iter().zip(positions);
         Some(
             entries

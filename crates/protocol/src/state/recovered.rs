@@ -4,10 +4,11 @@
 //! a reserved one, where only a search by keys finds it. A chain keeps its name, since that is how it is found. Hits on
 //! either are marked stale. Each record ends once it is adopted or freed, or after [`RECOVERED_FOR`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{SessionId, Stamp};
+use tensorkeel_core::{SessionId, Stamp, Tenant};
 
 use super::{Holder, Session, SessionOp, ShardState, ShardTime};
 
@@ -17,8 +18,9 @@ pub const RECOVERED_FOR: Duration = Duration::from_secs(3600);
 impl ShardState {
     /// The state with which `generation` begins, if this is all that is left of the one before.
     ///
-    /// Links are left out, since the holders of their chains claim them again.
-    pub fn recovered(&self, generation: u32) -> Self {
+    /// Links are left out, since the holders of their chains claim them again. So are the tenants that have ever been
+    /// `erased`, since nothing tells whether this state has seen that.
+    pub fn recovered(&self, generation: u32, erased: &BTreeSet<Tenant>) -> Self {
         // A replica that has applied no entry counts as having no contents.
         let stamp = Stamp { generation, index: 1 };
         let mut next = Self {
@@ -30,6 +32,10 @@ impl ShardState {
             ..Self::empty(generation)
         };
         for (id, record) in self.sessions().filter(|(_, record)| record.len > 0) {
+            if Tenant::of(&id.namespace).is_some_and(|tenant| erased.contains(&tenant)) {
+                id.as_chain().into_iter().for_each(|chain| next.keys.truncate(chain, 0));
+                continue;
+            }
             let name = if id.is_reserved() { id.clone() } else { id.recovered() };
             // Two names may have one hash.
             if next.session(&name).is_none() {

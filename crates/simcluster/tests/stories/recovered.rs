@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Blocks, Error, Key};
-use tensorkeel_core::{KeyId, Name, NodeKey, SessionId, Slot};
+use tensorkeel_core::{KeyId, Name, Namespace, NodeKey, SessionId, Slot};
 use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
 
 /// A cluster, and one of its shards that is to be lost.
@@ -34,7 +34,10 @@ impl Scene {
 
     /// Names of sessions in the shard.
     fn names<const N: usize>(&self) -> [String; N] {
-        let namespace = self.sim.cache(0).namespace().clone();
+        self.names_in(self.sim.cache(0).namespace())
+    }
+
+    fn names_in<const N: usize>(&self, namespace: &Namespace) -> [String; N] {
         let slot =
             |name: &str| SessionId { name: Name::new(name).unwrap(), namespace: namespace.clone() }.slot();
         let mut names = (0..).map(|number| format!("agent-{number}")).filter(|name| self.covers(slot(name)));
@@ -256,6 +259,40 @@ fn a_free_that_the_lone_backup_has_missed_leaves_no_confirmed_list() {
         let reserved =
             SessionId { name: Name::new(&name)?, namespace: cache.namespace().clone() }.recovered();
         assert!(matches!(cache.read(reserved.name.as_str()).await, Err(Error::Invalid(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lone_backup_that_has_missed_an_erasure_recovers_nothing_of_that_tenant() {
+    story(async || {
+        let scene = Scene::start(Shape::in_memory(7)).await?;
+        let Scene { sim, group, others, .. } = &scene;
+        let cache = |host, tenant| sim.cache(host).for_tenant(tenant);
+        for tenant in ["acme", "other"] {
+            let own = cache(group[2], tenant)?;
+            let [name] = scene.names_in(own.namespace());
+            own.open(&name).await?.append(blocks(0..100)).await?;
+        }
+        sim.rest(5).await;
+        // Without etcd the owner cannot replace its silent backup.
+        sim.cut_off_etcd(group[0]);
+        sim.isolate(group[2]);
+
+        sim.client(others[0]).erase_tenant("acme").await?;
+        group[..2].iter().for_each(|host| sim.lose_power(*host));
+        scene.lose().await?;
+        sim.rest(30).await;
+
+        for (tenant, expected) in [("other", 100), ("acme", 0)] {
+            assert_eq!(
+                cache(others[1], tenant)?.resolve(&keys(&(0..100))).await?.len(),
+                expected,
+                "{tenant}"
+            );
+        }
+        let held = sim.client(others[0]).tenants().await?;
+        assert_eq!(Vec::from_iter(held.iter().map(|it| it.memory_bytes > 0)), [false, true]);
         Ok(())
     });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Cache, Error, Key, Retention, TenantInfo};
-use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
+use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, block, blocks, key, story};
 
 fn cache(sim: &Sim, host: usize, tenant: &str) -> Cache {
     sim.cache(host).for_tenant(tenant).unwrap()
@@ -142,6 +142,66 @@ fn an_erasure_that_a_dead_shard_holds_up_serves_nothing_and_clears_the_drives() 
     });
 }
 
+#[test]
+fn a_put_for_a_session_is_for_the_tenants_own() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (plain, acme, other) = (sim.cache(0), cache(&sim, 0, "acme"), cache(&sim, 0, "other"));
+        let beside = sim.client(1).cache("tokens")?.for_tenant("acme")?;
+        for own in [&plain, &acme, &other] {
+            own.open("agent").await?.append(blocks(0..1)).await?;
+        }
+        let full_name = acme.namespace().to_string();
+        acme.put_for(NAMESPACE, "agent", blocks(10..20)).await?;
+        beside.put_for(NAMESPACE, "agent", blocks(20..30)).await?;
+        beside.put_for(&full_name, "agent", blocks(30..40)).await?;
+        let found = async || {
+            let mut count = 0;
+            for (own, numbers) in [(&acme, 10..20), (&beside, 20..30), (&beside, 30..40)] {
+                count += own.resolve(&keys(numbers)).await?.len();
+            }
+            anyhow::Ok(count)
+        };
+
+        for stranger in [&plain, &other] {
+            stranger.free("agent").await?;
+            assert_eq!(found().await?, 30);
+            let put = stranger.put_for(&full_name, "agent", blocks(40..50)).await;
+            assert!(matches!(put, Err(Error::Invalid(_))), "{put:?}");
+        }
+        acme.free("agent").await?;
+        assert_eq!(found().await?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_drop_covers_the_namespace_of_every_tenant_unless_it_names_one() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for (tenant, first) in [("a", 0), ("b", 100), ("c", 200)] {
+            fill(&sim, tenant, first).await?;
+        }
+        let another_model = sim.client(0).cache("another")?.for_tenant("b")?;
+        another_model.put(blocks(1000..1010)).await?;
+        sim.cache(0).put(blocks(300..310)).await?;
+
+        assert_eq!(cache(&sim, 0, "a").drop_all().await?, 4);
+        assert_eq!((served(&sim, 1, "a", 0).await?, served(&sim, 1, "b", 100).await?), (0, 80));
+        assert_eq!(sim.cache(1).resolve(&keys(300..310)).await?.len(), 10);
+        assert_eq!(sim.cache(0).sessions().await?, []);
+
+        assert_eq!(sim.cache(0).drop_all().await?, 8);
+        for host in 0..4 {
+            assert_eq!((served(&sim, host, "b", 100).await?, served(&sim, host, "c", 200).await?), (0, 0));
+        }
+        sim.rest(120).await;
+        assert!((0..4).all(|host| on_drives(&sim, host, 0..1000) == 0));
+        assert_eq!(another_model.resolve(&keys(1000..1010)).await?.len(), 10);
+        Ok(())
+    });
+}
+
 /// How many of its 1,000 idle blocks a tenant finds after another has written 96 MiB from `hosts`, and what that one holds.
 async fn flood(drives: usize, hosts: u64, quota: Option<u64>) -> Result<(u32, TenantInfo)> {
     let sim = Sim::start(Shape { drives, disk_bytes: 16 << 20, ..Shape::in_memory(4) }).await;
@@ -237,6 +297,7 @@ fn a_key_encrypts_new_blocks_and_earlier_ones_still_open() {
 
         restart_with("a").await?;
 
+        assert!((0..4).any(|host| on_drives(&sim, host, 0..100) > 0));
         assert!((0..4).all(|host| on_drives(&sim, host, 1000..1100) == 0));
         assert_eq!((served(&sim, 0, "plain", 0).await?, served(&sim, 0, "secret", 1000).await?), (80, 80));
         Ok(())

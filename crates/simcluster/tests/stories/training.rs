@@ -166,9 +166,12 @@ fn versions_that_are_deleted_during_a_stop_neither_fail_it_nor_hold_it_up() {
 
 #[test]
 fn a_namespace_that_its_engines_have_left_is_evicted_before_an_older_one_unless_it_is_still_used() {
-    async fn with(is_still_used: bool) -> Result<()> {
+    async fn with(is_still_used: bool, tenant: Option<&str>) -> Result<()> {
         let sim = Sim::start(Shape::in_memory(1)).await;
-        let cache = |namespace| sim.client(0).cache(namespace);
+        let cache = |namespace| {
+            let plain = sim.client(0).cache(namespace)?;
+            tenant.map_or(Ok(plain.clone()), |tenant| plain.for_tenant(tenant))
+        };
         let fill = async |namespace, session, blocks| {
             let session = cache(namespace)?.open(session).await?;
             for number in 0..blocks {
@@ -179,7 +182,7 @@ fn a_namespace_that_its_engines_have_left_is_evicted_before_an_older_one_unless_
         fill("other-model", "idle", 24).await?;
         fill("step-1", "idle", 24).await?;
 
-        cache("step-1")?.leave().await?;
+        sim.client(0).cache("step-1")?.leave().await?;
         sim.rest(7).await;
         fill(if is_still_used { "step-1" } else { "step-2" }, "busy", 1).await?;
         sim.rest(7).await;
@@ -192,6 +195,8 @@ fn a_namespace_that_its_engines_have_left_is_evicted_before_an_older_one_unless_
         );
         Ok(())
     }
-    story(async || with(false).await);
-    story(async || with(true).await);
+    story(async || with(false, None).await);
+    story(async || with(true, None).await);
+    story(async || with(false, Some("acme")).await);
+    story(async || with(true, Some("acme")).await);
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tensorkeel_client::NamespaceInfo;
 
 use crate::output::{Output, counted, table};
-use crate::target::NodeTarget;
+use crate::target::{NodeTarget, cache_of};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -26,7 +26,12 @@ enum Command {
         size: Option<ByteSize>,
     },
     /// Frees all of a namespace's sessions, pinned or not, and drops its put blocks
-    Drop { namespace: String },
+    Drop {
+        namespace: String,
+        /// Drops only this tenant's [default: everybody's]
+        #[arg(long)]
+        tenant: Option<String>,
+    },
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -38,8 +43,8 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             client.cache(&namespace)?.set_quota(bytes).await?;
             Report::QuotaBytes(bytes)
         }
-        Some(Command::Drop { namespace }) => {
-            Report::FreedSessions(client.cache(&namespace)?.drop_all().await?)
+        Some(Command::Drop { namespace, tenant }) => {
+            Report::FreedSessions(cache_of(&client, &namespace, tenant.as_deref())?.drop_all().await?)
         }
     });
     Ok(())

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use serde::Serialize;
-use tensorkeel_client::{Client, Retention, SessionInfo};
+use tensorkeel_client::{Client, Error, Retention, SessionInfo};
 
 use crate::output::{Output, table};
 use crate::target::{NodeTarget, SessionTarget};
@@ -16,7 +16,7 @@ use crate::target::{NodeTarget, SessionTarget};
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Option<Command>,
-    /// Lists only this namespace
+    /// Lists only this namespace, for all its tenants
     #[arg(long, short)]
     namespace: Option<String>,
     /// Lists only the sessions that are at home on this node
@@ -48,7 +48,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
     let mut report = match (args.command, args.namespace) {
         (Some(Command::Free(target)), _) => {
-            target.cache(&client).await?.free(&target.session).await?;
+            free(&client, &target).await?;
             output.print(&Freed { freed: target.session });
             return Ok(());
         }
@@ -58,7 +58,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             retain(&client, &session, Retention::WhileUsed(after)).await?
         }
         (None, Some(namespace)) => {
-            Report { sessions: client.cache(&namespace)?.sessions().await?, caveat: None }
+            Report { sessions: client.cache(&namespace)?.covered_sessions().await?, caveat: None }
         }
         (None, None) => Report { sessions: client.sessions().await?, caveat: None },
     };
@@ -69,6 +69,20 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     output.print(&report);
     Ok(())
+}
+
+/// Freeing what is not there succeeds, and must not pass for having freed a tenant's session of that name.
+async fn free(client: &Client, target: &SessionTarget) -> anyhow::Result<()> {
+    let cache = target.cache(client).await?;
+    if cache.namespace().tenant().is_none()
+        && matches!(cache.home(&target.session).await, Err(Error::Miss(_)))
+    {
+        // A listing needs every shard, and the free does not.
+        let covered = cache.covered_sessions().await.unwrap_or_default();
+        let is_a_tenants = covered.iter().any(|info| info.session.name.as_str() == target.session);
+        ensure!(!is_a_tenants, "only tenants have a session called {}: give --tenant", target.session);
+    }
+    Ok(cache.free(&target.session).await?)
 }
 
 /// Reports the session as it is afterwards, and what it has lost by that.

@@ -46,6 +46,7 @@ mod shutdowns;
 mod spares;
 mod stored;
 mod superseded;
+mod tenants;
 mod tight_memory;
 mod turnover;
 mod versions;

@@ -57,8 +57,20 @@ impl Site {
 
 /// Gives the status and the body.
 pub(crate) async fn send(address: &str, method: &str, path: &str) -> Result<(u16, String)> {
+    send_with(address, method, path, "").await
+}
+
+/// Each of the `headers` ends its own line.
+pub(crate) async fn send_with(
+    address: &str,
+    method: &str,
+    path: &str,
+    headers: &str,
+) -> Result<(u16, String)> {
     let (mut stream, mut response) = (TcpStream::connect(address).await?, String::new());
-    stream.write_all(format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").as_bytes()).await?;
+    stream
+        .write_all(format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\n{headers}\r\n").as_bytes())
+        .await?;
     stream.read_to_string(&mut response).await?;
     let (head, body) = response.split_once("\r\n\r\n").context("it has no body")?;
     Ok((head["HTTP/1.1 ".len()..][..3].parse()?, body.into()))

@@ -74,8 +74,8 @@ def _complete(module: Any) -> None:
         if (lora := request.lora_request) or resets or inputs:
             adapter = lora and [lora.adapter_id, lora.name, lora.path]
             salt = identity.digest([engine, resets, adapter, inputs, request.cache_salt])
-            tenant = tenants.in_salt(request.cache_salt)
-            self.cache_salt = f"tenant:{tenant}:{salt}" if tenant else salt
+            tenant = "" if tenants.is_malformed(request.cache_salt) else tenants.in_salt(request.cache_salt)
+            self.cache_salt = salt if tenant is None else f"tenant:{tenant}:{salt}"
 
     def leave_shared_cache(self: Any) -> None:
         nonlocal resets

@@ -195,7 +195,7 @@ class Scheduler:
         )
 
     def _may_share(self, request: Any) -> bool:
-        if self._retired or request in self._spanning:
+        if self._retired or request in self._spanning or tenants.is_malformed(request.cache_salt):
             return False
         return not request.skip_reading_prefix_cache
 

@@ -176,10 +176,10 @@ function eventRow({ unix_ms, kind, session, text }) {
   return make("tr", make("td.dim", ago(unix_ms)), make("td", make(`span.pill.${TONES[kind]}`, kind)), make("td.text", ...subject, text));
 }
 
-function hitsRow([model, all]) {
+function hitsRow([name, all]) {
   const [blocks, tokens] = [sum(all, (it) => sum(it.blocks)), sum(all, (it) => it.tokens)];
   const tiers = ["local", "from peers", "from disk"].map((tier, at) => `${percent(sum(all, (it) => it.blocks[at]) / blocks, 1)} ${tier}`);
-  return make("tr", make("td.text", make("b", model), " ", make("span.dim", tiers.join(" · "))), make("td.number", `${tokens ? count(tokens, "token") : count(blocks, "block")} saved`));
+  return make("tr", make("td.text", make("b", name || "(none)"), " ", make("span.dim", tiers.join(" · "))), make("td.number", `${tokens ? count(tokens, "token") : count(blocks, "block")} saved`));
 }
 
 function showTables({ hot_sessions: sessions, events }, answering) {
@@ -188,8 +188,12 @@ function showTables({ hot_sessions: sessions, events }, answering) {
     make("tr", make("td.text", sessionButton(session)), make("td.dim", home), make("td.number", bytes(size)), make("td.number", `${turns_per_s.toFixed(1)}/s`));
   fill("sessions", sessions.slice(0, MAX_ROWS).map(row), "No session has had several turns lately.");
   const blocks = ([, all]) => sum(all, (it) => sum(it.blocks));
-  const models = [...Map.groupBy(answering.flatMap(({ hits }) => hits), ({ model }) => model)];
-  fill("saved", models.sort((a, b) => blocks(b) - blocks(a)).slice(0, MAX_ROWS).map(hitsRow), "No block has been found yet.");
+  const hits = answering.flatMap((vitals) => vitals.hits);
+  for (const [id, field] of [["saved", "model"], ["tenants", "tenant"]]) {
+    const groups = [...Map.groupBy(hits, (it) => it[field])];
+    fill(id, groups.sort((a, b) => blocks(b) - blocks(a)).slice(0, MAX_ROWS).map(hitsRow), "No block has been found yet.");
+  }
+  byId("tenants").closest("section").hidden = !hits.some(({ tenant }) => tenant);
   // Every kind gets its turn, or frequent moves would hide a rare takeover.
   const kinds = Map.groupBy(events, ({ kind }) => kind);
   const place = (event) => kinds.get(event.kind).indexOf(event);

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
 use socket2::Socket;
-use tensorkeel_client::{Blocks, Client, Error, Key};
+use tensorkeel_client::{Blocks, Client, Error, Key, TenantRules};
 use tensorkeel_cluster::{ClusterOptions, Disk, Members};
 use tensorkeel_core::Digest;
 use tensorkeel_core::engine::Retention;
@@ -43,6 +43,10 @@ struct Expected {
     versions: BTreeMap<String, Vec<String>>,
     aliases: BTreeMap<String, String>,
     deleted: Vec<String>,
+    /// The key with which the drives are encrypted.
+    cache_key: Option<String>,
+    #[serde(default)]
+    tenants: BTreeMap<String, TenantRules>,
 }
 
 #[derive(Deserialize)]
@@ -55,6 +59,7 @@ struct Session {
 
 #[derive(Deserialize)]
 struct Chain {
+    namespace: String,
     keys: Vec<String>,
     freed_with: Option<String>,
 }
@@ -77,7 +82,13 @@ impl Stored {
     async fn without_etcd(archive: &Path) -> Result<Self> {
         let files = unpack(archive).await?;
         let expected: Expected = serde_json::from_slice(&fs::read(files.path().join("expected.json"))?)?;
-        let options = ClusterOptions { disk_bytes: expected.disk_bytes, ..options(expected.hosts) };
+        let mut options = ClusterOptions { disk_bytes: expected.disk_bytes, ..options(expected.hosts) };
+        if let Some(key) = &expected.cache_key {
+            let [file, settings] = ["key", "node.toml"].map(|name| files.path().join(name));
+            fs::write(&file, key)?;
+            fs::write(&settings, format!("cache_key_file = {file:?}"))?;
+            options.node_args.push(format!("--config={}", settings.display()));
+        }
         let cluster = Fixture::with(options).await?;
         swap_disks(&cluster, files.path()).await?;
         Ok(Self { cluster, expected, files })
@@ -104,7 +115,7 @@ impl Stored {
         assert_eq!(BTreeMap::from_iter(listed), BTreeMap::from_iter(wanted));
 
         // By keys first, while every block is only on the drives.
-        let of_chains = chains.iter().map(|it| (NAMESPACE, &it.keys));
+        let of_chains = chains.iter().map(|it| (&*it.namespace, &it.keys));
         for (namespace, keys) in of_chains.chain(sessions.iter().map(|it| (&*it.namespace, &it.keys))) {
             let cache = client.cache(namespace)?;
             let is_found =
@@ -146,6 +157,11 @@ impl Stored {
         );
         let off = client.policies().await?.into_iter().filter(|it| !it.enabled);
         assert_eq!(BTreeSet::from_iter(off.map(|it| it.name.to_string())), *disabled);
+        let ruled = client.tenants().await?.into_iter().filter(|it| it.rules != TenantRules::default());
+        assert_eq!(
+            BTreeMap::from_iter(ruled.map(|it| (it.tenant.to_string(), it.rules))),
+            self.expected.tenants
+        );
         Ok(())
     }
 
@@ -278,7 +294,6 @@ async fn stored_sessions_go_on_and_their_frees_take_what_was_put_for_them() -> R
         let stored = Stored::unpack(&archive).await?;
         stored.start().await?;
         let client = stored.cluster.connect(1).await?;
-        let cache = client.cache(NAMESPACE)?;
         stored.has_the_sessions(&client).await?;
 
         for Session { namespace, name, keys, .. } in &stored.expected.sessions {
@@ -288,14 +303,16 @@ async fn stored_sessions_go_on_and_their_frees_take_what_was_put_for_them() -> R
             assert_eq!(session.resolve().await?.len() as usize, keys.len() + 1);
         }
         let attached =
-            stored.expected.chains.iter().filter_map(|it| Some((it.freed_with.as_ref()?, &it.keys)));
-        for (_, keys) in attached.clone() {
+            stored.expected.chains.iter().filter_map(|it| {
+                Some((client.cache(&it.namespace).unwrap(), it.freed_with.as_ref()?, &it.keys))
+            });
+        for (cache, _, keys) in attached.clone() {
             eventually("it is there", async || {
                 Ok(stored.keys_in(&cache.resolve(&as_keys(keys)).await?) == *keys)
             })
             .await?;
         }
-        for (session, keys) in attached {
+        for (cache, session, keys) in attached {
             cache.free(session).await?;
             assert_eq!(cache.resolve(&as_keys(keys)).await?.len(), 0);
         }
@@ -394,5 +411,25 @@ async fn a_later_format_or_an_unreadable_directory_stops_the_node_before_it_chan
 
     stored.start().await?;
     stored.has_the_sessions(&stored.cluster.connect(0).await?).await?;
+    stored.is_whole().await
+}
+
+#[tokio::test]
+async fn a_wrong_or_missing_key_stops_the_node_before_it_changes_anything() -> Result<()> {
+    let stored = Stored::unpack(&Path::new(ARCHIVES).join("tenants.tar.gz")).await?;
+    let [key, settings] = ["key", "node.toml"].map(|name| stored.files.path().join(name));
+
+    for (file, text, word) in [
+        (&key, &*"f".repeat(64), "give the right --cache-key-file"),
+        (&key, "too short", "hexadecimal"),
+        (&settings, "", "give the right --cache-key-file"),
+    ] {
+        let right = fs::read(file)?;
+        fs::write(file, text)?;
+        stored.is_refused(&[word]).await?;
+        fs::write(file, right)?;
+    }
+
+    stored.start().await?;
     stored.is_whole().await
 }
