@@ -215,7 +215,8 @@ async fn verifying_all_finds_every_wrong_block_of_an_answer_that_takes_several_b
     bytes.iter_mut().skip(777).step_by(BLOCK_BYTES).for_each(|byte| *byte ^= 1);
     arena.write_all_at(&bytes, 0).unwrap();
 
-    assert_eq!(bench.run().await.unwrap().wrong_blocks, BLOCKS as u64);
+    let report = bench.run().await.unwrap();
+    assert_eq!(report.wrong_blocks, BLOCKS as u64, "{}", json!(report));
 }
 
 #[test]
