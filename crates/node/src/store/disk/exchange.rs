@@ -97,17 +97,17 @@ impl Exchange {
         self.spawn(read).await
     }
 
-    /// Whether `holder` can read a fragment. It forgets one that is rotten.
-    pub(super) async fn check(&self, holder: NodeId, id: FragmentId) -> io::Result<bool> {
+    /// Whether `holder` can read each of `fragments`. It forgets those that are rotten.
+    pub(super) async fn check(&self, holder: NodeId, fragments: Vec<FragmentId>) -> io::Result<Vec<bool>> {
         let check = move |this: &Self, handle: &TransferHandle| {
             if holder == this.me {
-                return Ok(this.holder.read(id, Urgency::Background).is_some());
+                return Ok(this.holder.check(&fragments));
             }
             let mut stream = handle.attach(this.streams.connect(holder, Service::Fragments)?)?;
-            stream.send(&Request::Check(id), Urgency::Turn)?;
-            let is_intact = stream.receive(Urgency::Turn)?;
+            stream.send(&Request::Check(fragments), Urgency::Turn)?;
+            let are_intact = stream.receive(Urgency::Turn)?;
             this.streams.release(stream);
-            Ok(is_intact)
+            Ok(are_intact)
         };
         self.spawn(check).await
     }
@@ -189,7 +189,7 @@ fn serve(holder: &Holder, buffers: &Pool, stream: &mut Stream) -> io::Result<()>
             let bytes = receive_bytes(stream, buffers, bytes_in(&puts), urgency)?;
             stream.send(&holder.write(&puts, &split(&puts, slice(&bytes)), urgency, reason), urgency)
         }
-        Request::Check(id) => stream.send(&holder.read(id, Urgency::Background).is_some(), Urgency::Turn),
+        Request::Check(fragments) if fragments.len() <= MAX_ITEMS => stream.send(&holder.check(&fragments), Urgency::Turn),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

@@ -69,12 +69,12 @@ pub(super) enum Request {
     ReadStarts(Vec<FragmentId>, u32),
     /// Their bytes follow. The reply is a [`Receipt`].
     Write(Vec<Put>, Urgency, Reason),
-    /// The reply is whether the holder has just read it back intact.
-    Check(FragmentId),
+    /// The reply is, for each, whether the holder has just read it back intact.
+    Check(Vec<FragmentId>),
 }
 
 /// Why fragments are written.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Reason {
     /// They are new, or the operator has allowed a drain to evict. Others are evicted for them if need be.
     New,

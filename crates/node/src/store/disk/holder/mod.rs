@@ -221,6 +221,11 @@ impl Holder {
         contents
     }
 
+    /// Whether each of `fragments` can be read. It blocks.
+    pub(super) fn check(&self, fragments: &[FragmentId]) -> Vec<bool> {
+        fragments.iter().map(|id| self.read(*id, Urgency::Background).is_some()).collect()
+    }
+
     /// See [`Drives::read_start`]. It blocks.
     pub(super) fn read_start(&self, id: FragmentId, len: u32) -> Option<Contents> {
         self.drives()?.read_start(record_id(id), len).ok()?

@@ -37,8 +37,13 @@ use super::wire::{MAX_ITEMS, Reason};
 
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 16;
-/// Chunks that are under way together share a slow drive, and might all time out. One that takes this long narrows the window.
-const SLOW_CHUNK: Duration = READ_TIMEOUT.checked_div(4).expect("that is not zero");
+/// A *pack* is settled as one. Each chunk counts as its fragment here and this much more, so a pass begins with single ones.
+const MIN_PACK_BYTES: u64 = 1 << 10;
+const MAX_PACK_BYTES: u64 = 256 << 10;
+/// A pack that has taken no longer allows one of twice its size.
+const QUICK_PACK: Duration = SLOW_PACK.checked_div(4).expect("that is not zero");
+/// Packs that are under way together share a slow drive, and might all time out. One that takes this long narrows the window, and the packs.
+const SLOW_PACK: Duration = READ_TIMEOUT.checked_div(4).expect("that is not zero");
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A start waits this long for the next copy.
 const COPY_PATIENCE: Duration = READ_TIMEOUT;
@@ -81,8 +86,9 @@ struct Pass {
     /// Later chunks are no more recent, so a holder without room is not asked again for the same.
     refusals: RefCell<Vec<(NodeId, Option<Namespace>, Reason)>>,
     written: Cell<u64>,
-    /// How many chunks it settles at once.
+    /// How many packs it settles at once.
     window: Cell<usize>,
+    pack_bytes: Cell<u64>,
     writes: RefCell<BTreeMap<NodeId, Rc<Semaphore>>>,
 }
 
@@ -94,6 +100,9 @@ struct Kept {
     /// See [`Unsettled::is_from_check`].
     is_from_check: bool,
 }
+
+/// A chunk for which this node has a step to take.
+type Open = (Kept, Locations, Rc<Survey>);
 
 /// A group as it has just answered.
 struct Survey {
@@ -126,6 +135,7 @@ impl Reconciler {
                 written,
                 writes,
                 window: MIN_WINDOW.into(),
+ pack_bytes: MIN_PACK_BYTES.into(),
             };
             self.progress.accepts_evictions.update(|accepts| accepts && self.is_leaving());
             if self.is_leaving() && !pass.outlines.is_empty() {
@@ -296,29 +306,36 @@ impl Reconciler {
             // A session's fragments all go to one host, which also reads each back. In any order, several share that work.
             open.sort_by_key(|(kept, ..)| kept.stored.id.chunk);
         }
-        let each = async |(mut kept, found, survey): (Kept, _, Rc<Survey>)| {
-            // It may have been freed or evicted while it waited for the others.
-            let mut now = self.kept_for(&Witness::of(kept.stored.id.chunk, kept.record)).into_iter();
-            let Some(Kept { own, .. }) = now.find(|it| it.stored.stripe == kept.stored.stripe) else {
-                return;
-            };
-            kept.own.retain(|it| own.contains(it));
-            if !self.goes_on(pass) || self.settle(&mut kept, found, &survey, pass).await.is_none() {
-                pass.leave(&kept);
-            }
-        };
-        let (mut open, mut under_way) = (open.into_iter(), FuturesUnordered::new());
+        let (mut open, mut under_way) = (open.into_iter().peekable(), FuturesUnordered::new());
         loop {
-            let more = open.by_ref().take(pass.window.get().saturating_sub(under_way.len()));
-            under_way.extend(more.map(|it| join(ready(Instant::now()), each(it))));
-            let Some((began, ())) = under_way.next().await else { return };
-            let is_slow = began.elapsed() > SLOW_CHUNK;
-            pass.window.update(|it| if is_slow { it - 1 } else { it + 1 }.clamp(MIN_WINDOW, MAX_WINDOW));
+            while under_way.len() < pass.window.get() && open.peek().is_some() {
+                let (mut pack, mut bytes) = (Vec::new(), 0);
+                let size = |(kept, ..): &Open| u64::from(kept.stored.bytes) + MIN_PACK_BYTES;
+                while let Some(next) = open.next_if(|it| bytes == 0 || bytes + size(it) <= pass.pack_bytes.get()) {
+                    bytes += size(&next);
+                    pack.extend(self.if_still_open(next, pass));
+                }
+                under_way.push(join(ready((Instant::now(), pack.iter().map(size).sum())), self.settle(pack, pass)));
+            }
+            let Some(((began, bytes), ())) = under_way.next().await else { return };
+            pass.pace(bytes, began.elapsed());
         }
     }
 
+    /// A chunk may have been freed or evicted while it waited for the others.
+    fn if_still_open(&self, (mut kept, found, survey): Open, pass: &Pass) -> Option<Open> {
+        let mut now = self.kept_for(&Witness::of(kept.stored.id.chunk, kept.record)).into_iter();
+        let Kept { own, .. } = now.find(|it| it.stored.stripe == kept.stored.stripe)?;
+        kept.own.retain(|it| own.contains(it));
+        if !self.goes_on(pass) {
+            pass.leave(&kept);
+            return None;
+        }
+        Some((kept, found, survey))
+    }
+
     /// Those of `chunks` for which this node has a step to take now.
-    async fn open_among(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<(Kept, Locations, Rc<Survey>)> {
+    async fn open_among(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Open> {
         let survey = async |(stripe, chunks): (_, Vec<_>)| (self.survey(stripe, &chunks, pass).await, chunks);
         let mut open = BTreeMap::new();
         for (survey, chunks) in join_all(by_stripe(chunks).into_iter().map(survey)).await {
@@ -446,6 +463,17 @@ impl Progress {
 }
 
 impl Pass {
+    /// A pack of `bytes` has been settled.
+    fn pace(&self, bytes: u64, took: Duration) {
+        let is_slow = took > SLOW_PACK;
+        self.window.update(|it| if is_slow { it - 1 } else { it + 1 }.clamp(MIN_WINDOW, MAX_WINDOW));
+        if is_slow {
+            self.pack_bytes.update(|it| it.min(bytes / 4));
+        } else if took <= QUICK_PACK {
+            self.pack_bytes.update(|it| it.max(2 * bytes).min(MAX_PACK_BYTES));
+        }
+    }
+
     /// Whether `node` was present in the group of `stripe` when it began.
     fn expects(&self, stripe: Stripe, node: NodeId) -> bool {
         self.outlines.get(&stripe).is_some_and(|it| it.nodes.iter().any(|(present, ..)| *present == node))
