@@ -58,7 +58,8 @@ impl Drive {
         }
         let (layout, device) = (device.layout(), Arc::new(device));
         let kept = layout.segments_within(file_bytes);
-        let Recovered { index, space, next_serial, found } = recover(&device, kept);
+        let Recovered { mut index, space, next_serial, found } = recover(&device, kept);
+        index.added_bytes = 0;
         let shrinking = (kept < layout.segments()).then(|| {
             let file_bytes = layout.whole(kept).start;
             let is_displaced = |id| index.get(id).iter().flatten().any(|extent| extent.offset >= file_bytes);

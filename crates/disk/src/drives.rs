@@ -311,6 +311,7 @@ impl Drives {
             let (device, index) = (&drive.device, drive.index.lock());
             usage.capacity_bytes += drive.capacity_bytes;
             usage.used_bytes += index.used_bytes;
+            usage.added_bytes += index.added_bytes;
             usage.erasing_bytes += index.erasing_bytes;
             usage.records += index.records() as u64;
             usage.written_bytes += device.written_bytes.load(Relaxed);

@@ -23,13 +23,23 @@ pub(crate) struct Index {
     /// By segment.
     removed: BTreeMap<usize, Vec<Extent>>,
     pub(crate) used_bytes: u64,
+    pub(crate) added_bytes: u64,
     pub(crate) erasing_bytes: u64,
 }
 
 impl Index {
     pub(crate) fn new(layout: Layout) -> Self {
         let (first_pieces, further_pieces, readers, removed) = Default::default();
-        Self { layout, first_pieces, further_pieces, readers, removed, used_bytes: 0, erasing_bytes: 0 }
+        Self {
+            layout,
+            first_pieces,
+            further_pieces,
+            readers,
+            removed,
+            used_bytes: 0,
+            added_bytes: 0,
+            erasing_bytes: 0,
+        }
     }
 
     pub(crate) fn records(&self) -> usize {
@@ -55,6 +65,7 @@ impl Index {
             self.further_pieces.insert(id, extents[1..].into());
         }
         self.used_bytes += space_bytes(extents);
+        self.added_bytes += space_bytes(extents);
     }
 
     pub(crate) fn remove(&mut self, id: RecordId) {

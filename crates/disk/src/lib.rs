@@ -95,6 +95,8 @@ pub struct Usage {
     pub capacity_bytes: u64,
     /// What records take, with their labels and headers.
     pub used_bytes: u64,
+    /// All that has been added to that since the start.
+    pub added_bytes: u64,
     /// What removed records still take. A write that needs this space erases them first.
     pub erasing_bytes: u64,
     /// How many records there are.

@@ -18,6 +18,8 @@ pub(crate) struct Writer {
     space: Space,
     filling: Option<Unlisted>,
     next_serial: u32,
+    /// The last page that was written, with its offset, while the file still has just that. The next small record goes there.
+    last_page: Option<(u64, Box<[u8]>)>,
 }
 
 /// A segment whose summary has been discarded so that it may change.
@@ -36,7 +38,7 @@ struct Planned<'a> {
 
 impl Writer {
     pub(crate) fn new(device: Arc<Device>, space: Space, next_serial: u32) -> Self {
-        Self { device, space, filling: None, next_serial }
+        Self { device, space, filling: None, next_serial, last_page: None }
     }
 
     pub(crate) fn fits(&self, record: &Record) -> bool {
@@ -66,6 +68,7 @@ impl Writer {
 
     /// Erases and frees pieces of one segment, which are sorted.
     pub(crate) fn erase(&mut self, segment: usize, extents: &[Extent]) -> io::Result<()> {
+        self.last_page = None;
         let is_filling = self.filling.as_ref().is_some_and(|filling| filling.segment == segment);
         let leaving_bytes = extents.iter().map(|extent| extent.entry_bytes()).sum();
         let mut unlisted = if is_filling { None } else { Some(self.unlist(segment, leaving_bytes)?) };
@@ -129,9 +132,13 @@ impl Writer {
             let extents: Vec<_> = run.iter().map(|piece| piece.extent).collect();
             let pages = pages_of(&extents);
             let mut buffer = self.device.pool.take(pages.end - pages.start);
+            let last_page = self.last_page.take();
             for (page, bytes) in pages.clone().step_by(PAGE as usize).zip(buffer.chunks_mut(PAGE as usize)) {
                 if self.is_shared(page, &extents) {
-                    bytes.copy_from_slice(&self.device.read_range(page..page + PAGE)?);
+                    match &last_page {
+                        Some((offset, kept)) if *offset == page => bytes.copy_from_slice(kept),
+                        _ => bytes.copy_from_slice(&self.device.read_range(page..page + PAGE)?),
+                    }
                 } else if !extents.iter().any(|extent| covers(*extent, page)) {
                     bytes.fill(0);
                 }
@@ -148,6 +155,7 @@ impl Writer {
             // After a failed write nobody knows what the segment holds, so the summary is left to a scan.
             let entries = filling.entries.take();
             self.device.write(pages.start, &buffer)?;
+            self.last_page = Some((pages.end - PAGE, buffer[buffer.len() - PAGE as usize..].into()));
             filling.entries = entries
                 .filter(|_| layout.summary_fits(filling.segment, self.space.entry_bytes(filling.segment)));
         }

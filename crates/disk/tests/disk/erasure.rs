@@ -138,3 +138,20 @@ fn an_erasure_gives_none_of_the_files_space_to_a_crowded_file_system_even_for_a_
 fn an_erasure_gives_its_blocks_back_to_a_file_system_with_room_so_that_the_drive_can_discard_them() {
     assert!(has_a_hole_during(20_000, None));
 }
+
+#[test]
+fn small_writes_in_a_row_read_nothing_and_bring_back_nothing_that_was_erased() {
+    let host = Host::new(1, 5 * MIB);
+    let (drives, _) = host.open();
+    let (all, before) = (items(0..4, 300), drives.usage().read_bytes);
+    all[..3].iter().for_each(|item| write(&drives, &[*item]).unwrap());
+    assert_eq!(drives.usage().read_bytes, before);
+
+    remove(&drives, [&all[1]]);
+    drives.erase_removed().unwrap();
+    write(&drives, &all[3..]).unwrap();
+
+    assert_eq!(host.offset_of(&all[1].label()), None);
+    kill(drives);
+    assert_eq!(host.open().1, set(&[all[0], all[2], all[3]]));
+}

@@ -130,3 +130,25 @@ fn neither_sound_writes_nor_a_busy_sessions_rewinds_have_holders_name_their_chun
         Ok(())
     });
 }
+
+#[test]
+fn a_drain_hands_small_fragments_over_many_at_a_time() {
+    const CHUNKS: u64 = 2000;
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5).arg("--lease=2s")).await;
+        append_singly(&sim, "agent", 0..CHUNKS).await;
+        sim.rest(15).await;
+        assert_eq!(sim.client(0).status().await?.disk.fragments, CHUNKS);
+
+        let work = sim.work_during(async { sim.drain(0).await.unwrap() }).await;
+
+        // A write takes a page of 4 KiB at least.
+        assert!(work.disk_written_bytes < CHUNKS << 10, "{work}");
+        sim.kill(0);
+        sim.flush_memory().await?;
+        sim.set_all_drives(1, Some(DriveFault::Failed));
+        let (found, written) = (sim.cache(2).read("agent").await?, (0..CHUNKS).map(|it| block(it, 64).1));
+        assert!(written.eq(found.iter().map(|it| it.data())));
+        Ok(())
+    });
+}

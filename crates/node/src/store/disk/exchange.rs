@@ -189,7 +189,9 @@ fn serve(holder: &Holder, buffers: &Pool, stream: &mut Stream) -> io::Result<()>
             let bytes = receive_bytes(stream, buffers, bytes_in(&puts), urgency)?;
             stream.send(&holder.write(&puts, &split(&puts, slice(&bytes)), urgency, reason), urgency)
         }
-        Request::Check(fragments) if fragments.len() <= MAX_ITEMS => stream.send(&holder.check(&fragments), Urgency::Turn),
+        Request::Check(fragments) if fragments.len() <= MAX_ITEMS => {
+            stream.send(&holder.check(&fragments), Urgency::Turn)
+        }
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

@@ -111,16 +111,16 @@ impl Marks {
         }
     }
 
-    fn pace(&self, Usage { written_bytes, capacity_bytes, .. }: Usage) -> RoundPace {
+    fn pace(&self, Usage { added_bytes, capacity_bytes, .. }: Usage) -> RoundPace {
         let owners = BTreeSet::from_iter(self.directory.machine().topology().shards().map(|it| it.owner));
         let (marks, freed_at) = self.holder.look(|it| (it.mark_count(), it.freed_at()));
-        RoundPace::new(marks, owners.len(), self.clock.now().since(freed_at), written_bytes, capacity_bytes)
+        RoundPace::new(marks, owners.len(), self.clock.now().since(freed_at), added_bytes, capacity_bytes)
     }
 
     /// See [`RoundPace::wait`].
     fn wait(&self, pace: RoundPace, began: Instant) -> Option<Duration> {
-        let Usage { written_bytes, used_bytes, .. } = self.holder.usage();
-        pace.wait(began.elapsed(), written_bytes, used_bytes).filter(|_| !self.is_demanded.get())
+        let Usage { added_bytes, used_bytes, .. } = self.holder.usage();
+        pace.wait(began.elapsed(), added_bytes, used_bytes).filter(|_| !self.is_demanded.get())
     }
 
     /// Returns how old the states of the next round may be.

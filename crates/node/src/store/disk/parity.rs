@@ -7,6 +7,11 @@
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 use tensorkeel_protocol::disk::{Fragment, Layout};
 
+/// The library takes so many bytes at once, and what is left one by one.
+const STEP_BYTES: usize = 64;
+/// Those few then take longer than a copy of runs of this size.
+const SHORT_RUN_BYTES: usize = 1 << 10;
+
 /// How one fragment follows from certain others.
 pub(super) struct Recovery {
     coder: Coder,
@@ -35,6 +40,24 @@ pub(super) fn encode(data: &[Vec<&[u8]>], fragment_bytes: usize, count: usize) -
     if count == 0 {
         return Vec::new();
     }
+    let parts: usize = data.iter().map(Vec::len).sum();
+    if fragment_bytes >= parts * SHORT_RUN_BYTES {
+        return encode_runs(data, fragment_bytes, count);
+    }
+    let padded_bytes = fragment_bytes.next_multiple_of(STEP_BYTES);
+    let mut joined = Vec::with_capacity(data.len() * padded_bytes);
+    for parts in data {
+        parts.iter().for_each(|part| joined.extend_from_slice(part));
+        joined.resize(joined.len() + padded_bytes - fragment_bytes, 0);
+    }
+    let data = Vec::from_iter(joined.chunks(padded_bytes).map(|it| vec![it]));
+    let mut parity = encode_runs(&data, padded_bytes, count);
+    parity.iter_mut().for_each(|it| it.truncate(fragment_bytes));
+    parity
+}
+
+/// The same without a copy. It calls the library for each *run*, in which no part of any fragment ends.
+fn encode_runs(data: &[Vec<&[u8]>], fragment_bytes: usize, count: usize) -> Vec<Vec<u8>> {
     let coder = coder(data.len(), count);
     let mut parity = Vec::from_iter((0..count).map(|_| vec![0; fragment_bytes]));
     let mut cursors = Vec::from_iter(data.iter().map(|parts| (&[][..], parts.iter())));

@@ -54,10 +54,10 @@ impl Renewals {
 
     async fn run(self: Rc<Self>, holder: Arc<Holder>) {
         loop {
-            let (began, before) = (Instant::now(), holder.usage().written_bytes);
+            let (began, before) = (Instant::now(), holder.usage().added_bytes);
             let has_turned = || {
                 let usage = holder.usage();
-                usage.written_bytes.saturating_sub(before) > usage.capacity_bytes / TURNOVER_DIVISOR
+                usage.added_bytes.saturating_sub(before) > usage.capacity_bytes / TURNOVER_DIVISOR
             };
             while began.elapsed() < INTERVAL && !has_turned() {
                 self.locator.groups.rest(POLL).await;

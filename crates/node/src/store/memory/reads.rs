@@ -20,11 +20,11 @@ impl Memory {
         self.mark_read(chunks.map(|cached| cached.entry));
     }
 
-    /// The session that lists these chunks has been extended. The drives see that, and it renews all that only it has.
+    /// The session that lists these chunks has been extended. The drives see that in its mark, which renews them all.
     pub(crate) fn note_extended<'a>(&self, chunks: impl Iterator<Item = &'a Cached>) {
         let table = &mut self.residency.borrow_mut().table;
         for Cached { entry, .. } in chunks {
-            if table.get(*entry).tag.read.is_some() && table.get(*entry).references() == 1 {
+            if table.get(*entry).tag.read.is_some() {
                 let tag = table.tag_mut(*entry);
                 (tag.read, tag.is_read_due) = (None, false);
             }
@@ -82,7 +82,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_read_is_given_once_and_a_turn_leaves_only_those_of_what_it_shares() {
+    fn a_read_is_given_once_and_a_turn_leaves_none_even_of_what_it_shares() {
         let memory = Memory::new(Arena::new(16 << 20).unwrap(), Memory::RELEASE_WAIT);
         let (name, namespace) = (Name::new("agent").unwrap(), Namespace::new("model").unwrap());
         let (session, id) = (Arc::new(SessionId { name, namespace }), |it: u128| ChunkId(Digest::from(it)));
@@ -101,7 +101,7 @@ mod tests {
         assert_eq!(taken(false), []);
         memory.note_extended(chunks.iter());
         memory.note_read(chunks.iter());
-        assert_eq!(taken(false), [id(1)]);
-        assert_eq!(taken(false), [2, 3, 4, 5].map(id));
+        assert_eq!(taken(false), []);
+        assert_eq!(taken(false), [1, 2, 3, 4, 5].map(id));
     }
 }

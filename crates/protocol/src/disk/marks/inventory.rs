@@ -230,7 +230,7 @@ impl Inventory {
         self.inherited_age = self.inherited_age.max(used.before(now.0));
         self.insert(stored, used);
         let (chunk, state) = (stored.id.chunk.into(), State::Claimed { pinned_at: None });
-        if self.mirror.listed(chunk).is_none() {
+        if !self.mirror.lists(chunk) {
             let is_found = Safeguard::ConfirmFoundFragments.is_on();
             self.doubts.entry(chunk).or_insert(Doubt { witness, since: now, state, is_found });
             self.found_at = Some(now);
@@ -271,7 +271,7 @@ impl Inventory {
             let tail = record.chunks.iter().rev().find_map(|chunk| self.of_fingerprint(*chunk).next())?;
             Some((*key, record.used.max(tail.1.used)))
         });
-        let unlisted = self.doubts.iter().filter(|(chunk, _)| self.mirror.listed(**chunk).is_none());
+        let unlisted = self.doubts.iter().filter(|(chunk, _)| !self.mirror.lists(**chunk));
         let claimed = unlisted.filter_map(|(chunk, doubt)| Some((doubt.witness, self.last_use(*chunk)?)));
         marked.chain(claimed).chain(self.recalled.iter().map(|(key, age)| (*key, *age)))
     }
@@ -300,7 +300,7 @@ impl Inventory {
 
     /// Whether a mark lists `chunk`.
     pub fn is_marked(&self, chunk: ChunkId) -> bool {
-        self.mirror.listed(chunk.into()).is_some()
+        self.mirror.lists(chunk.into())
     }
 
     /// Whether several records list `chunk`, and one has been used `within` that time.
@@ -364,8 +364,7 @@ impl Inventory {
         let records = self.mirror.records.iter().map(|(key, record)| (record.is_pinned, record.used, *key));
         let mut records = Vec::from_iter(records);
         records.sort_unstable_by(|a, b| b.cmp(a));
-        let unlisted =
-            Vec::from_iter(self.doubts.keys().filter(|it| self.mirror.listed(**it).is_none()).copied());
+        let unlisted = Vec::from_iter(self.doubts.keys().filter(|it| !self.mirror.lists(**it)).copied());
         let doubts = unlisted.chunks(DOUBTS_AT_ONCE).map(|some| Grounds::Chunks(some.into()));
         records.into_iter().map(|(.., key)| Grounds::Record(key)).chain(doubts).map(Witness).collect()
     }
@@ -509,7 +508,8 @@ impl Inventory {
     pub(super) fn apply(&mut self, now: Time, Changes { marks, gone, .. }: Changes) {
         for mark in marks {
             let (key, reported) = (mark.record, self.age(now).before(mark.idle));
-            for chunk in &mark.chunks {
+            // What is listed already can be in doubt only by a claim.
+            for chunk in &mark.chunks[self.mirror.unchanged(&mark)..] {
                 if self.doubts.get(chunk).is_some_and(|it| it.is_found || !it.is_claimed()) {
                     self.note_if_missed(*chunk);
                     self.doubts.remove(chunk);
@@ -555,7 +555,7 @@ impl Inventory {
                     self.doubts.insert(chunk, Doubt { state: State::Claimed { pinned_at }, ..doubt });
                     continue;
                 }
-                State::Claimed { .. } if self.mirror.listed(chunk).is_some() => {
+                State::Claimed { .. } if self.mirror.lists(chunk) => {
                     self.doubts.remove(&chunk);
                     continue;
                 }
@@ -584,7 +584,7 @@ impl Inventory {
         let state = State::Unlisted { misses: 0, sure_misses: 0 };
         for (chunk, used) in chunks {
             self.used_at(chunk, used);
-            if self.mirror.listed(chunk).is_none() && self.of_fingerprint(chunk).next().is_some() {
+            if !self.mirror.lists(chunk) && self.of_fingerprint(chunk).next().is_some() {
                 self.doubts.entry(chunk).or_insert(Doubt {
                     witness: record,
                     since: now,

@@ -1,6 +1,6 @@
 //! The owner's side of the marks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{SessionId, ShardConfig, Stripe};
@@ -19,7 +19,8 @@ pub struct Listings {
     span: Span,
     is_confirmed: bool,
     records: BTreeMap<RecordKey, Listing>,
-    by_stripe: BTreeSet<(Stripe, RecordKey)>,
+    /// A checksum of what each record says of each stripe. A mark's tag is the sum over the holder's stripes.
+    by_stripe: BTreeMap<(Stripe, RecordKey), u64>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -33,7 +34,7 @@ impl Listings {
     /// For a state of `shard`. It `is_confirmed` if it has all that was committed when a census's holder last allowed.
     pub fn new(shard: &ShardConfig, is_confirmed: bool) -> Self {
         let span = Span::of_slots(shard.shard.0, shard.last);
-        Self { span, is_confirmed, records: BTreeMap::new(), by_stripe: BTreeSet::new() }
+        Self { span, is_confirmed, records: BTreeMap::new(), by_stripe: BTreeMap::new() }
     }
 
     /// Whether it serves a census.
@@ -49,11 +50,17 @@ impl Listings {
         if chunks.is_empty() {
             return;
         }
-        self.by_stripe.extend(chunks.chunk_by(|a: &(_, _), b| a.0 == b.0).map(|run| (run[0].0, key)));
+        let is_pinned = record.retention == Retention::Pinned;
+        let mut sum = [key.0, record.used.0, is_pinned.into()].into_iter().fold(0, mix);
+        for run in chunks.chunk_by(|a: &(_, Fingerprint), b| a.0 == b.0) {
+            sum = run.iter().map(|(_, chunk)| chunk.0).fold(sum, mix);
+            let tag = self.by_stripe.entry((run[0].0, key)).or_default();
+            *tag = tag.wrapping_add(sum);
+        }
         // Records that share a key count as one.
         let listing = self.records.entry(key).or_default();
         chunks.append(&mut listing.chunks);
-        let is_pinned = listing.is_pinned || record.retention == Retention::Pinned;
+        let is_pinned = listing.is_pinned || is_pinned;
         *listing = Listing { used: listing.used.max(record.used), is_pinned, chunks };
     }
 
@@ -63,15 +70,18 @@ impl Listings {
             return None;
         }
         let of_stripe = |&stripe| self.by_stripe.range((stripe, span.first)..=(stripe, span.last));
-        let keys = stripes.iter().flat_map(|it| of_stripe(it).take(MAX_RECORDS + 1)).map(|(_, key)| *key);
-        let keys = BTreeSet::from_iter(keys);
+        let mut tags = BTreeMap::<_, u64>::new();
+        for ((_, key), part) in stripes.iter().flat_map(|it| of_stripe(it).take(MAX_RECORDS + 1)) {
+            let tag = tags.entry(*key).or_default();
+            *tag = tag.wrapping_add(*part);
+        }
         let changes = match known {
             Known::Sum(sum) => {
-                let own = || keys.iter().map(|key| self.tag(*key, stripes)).fold(0, u64::wrapping_add);
+                let own = || tags.values().copied().fold(0, u64::wrapping_add);
                 let none = Changes { last: span.last, marks: Vec::new(), gone: Vec::new() };
-                (keys.len() <= MAX_RECORDS && own() == *sum).then_some(none)
+                (tags.len() <= MAX_RECORDS && own() == *sum).then_some(none)
             }
-            Known::Each(known) => Some(self.changes(now, stripes, *span, &keys, known)),
+            Known::Each(known) => Some(self.changes(now, stripes, *span, &tags, known)),
         };
         Some(Reply { is_confirmed: self.is_confirmed, changes })
     }
@@ -81,13 +91,13 @@ impl Listings {
         now: ShardTime,
         stripes: &[Stripe],
         span: Span,
-        keys: &BTreeSet<RecordKey>,
+        tags: &BTreeMap<RecordKey, u64>,
         known: &[(RecordKey, u64)],
     ) -> Changes {
         let (mut last, mut marks, mut chunks) = (span.last, Vec::new(), 0);
-        for (count, &record) in (1..).zip(keys) {
-            let (listing, tag) = (&self.records[&record], self.tag(record, stripes));
+        for (count, (&record, &tag)) in (1..).zip(tags) {
             if known.binary_search(&(record, tag)).is_err() {
+                let listing = &self.records[&record];
                 let (idle, is_pinned) = (now.since(listing.used), listing.is_pinned);
                 let mark = Mark { record, tag, idle, is_pinned, chunks: listing.of(stripes).collect() };
                 chunks += mark.chunks.len();
@@ -98,14 +108,8 @@ impl Listings {
                 break;
             }
         }
-        let gone = known.iter().map(|(key, _)| *key).filter(|key| *key <= last && !keys.contains(key));
+        let gone = known.iter().map(|(key, _)| *key).filter(|key| *key <= last && !tags.contains_key(key));
         Changes { last, marks, gone: gone.collect() }
-    }
-
-    fn tag(&self, key: RecordKey, stripes: &[Stripe]) -> u64 {
-        let listing = &self.records[&key];
-        let words = [key.0, listing.used.0, listing.is_pinned.into()].into_iter();
-        words.chain(listing.of(stripes).map(|chunk| chunk.0)).fold(0, mix)
     }
 }
 

@@ -15,6 +15,8 @@ pub(super) const MAX_PERIOD: Duration = Duration::from_secs(40);
 const TIME_PER_MARK: Duration = Duration::from_millis(15);
 /// and for each owner,
 const TIME_PER_OWNER: Duration = Duration::from_millis(100);
+/// and this much more for each beyond [`FEW_OWNERS`], since a question then costs more than the few marks that it brings,
+const TIME_PER_FURTHER_OWNER: Duration = Duration::from_millis(250);
 /// or else this fraction of the time for which nothing has been freed.
 const STRETCH_DIVISOR: u32 = 4;
 /// A round accepts states that are older than its start by this fraction of the pause before it.
@@ -43,9 +45,11 @@ impl RoundPace {
     ///
     /// It has left the holder with so many `marks`, of a directory with so many `owners`. Nothing has been freed for `calm`.
     pub fn new(marks: usize, owners: usize, calm: Duration, written_bytes: u64, capacity_bytes: u64) -> Self {
-        let work = TIME_PER_MARK * marks as u32 + TIME_PER_OWNER * owners as u32;
+        let further = owners.saturating_sub(FEW_OWNERS) as u32;
+        let work =
+            TIME_PER_MARK * marks as u32 + TIME_PER_OWNER * owners as u32 + TIME_PER_FURTHER_OWNER * further;
         let period = work.max(calm / STRETCH_DIVISOR).clamp(MIN_PERIOD, MAX_PERIOD);
-        let least_period = period.min(TIME_PER_OWNER * owners.saturating_sub(FEW_OWNERS) as u32);
+        let least_period = period.min(TIME_PER_OWNER * further);
         Self { period, least_period, written_bytes, capacity_bytes }
     }
 

@@ -135,7 +135,7 @@ impl Reconciler {
                 written,
                 writes,
                 window: MIN_WINDOW.into(),
- pack_bytes: MIN_PACK_BYTES.into(),
+                pack_bytes: MIN_PACK_BYTES.into(),
             };
             self.progress.accepts_evictions.update(|accepts| accepts && self.is_leaving());
             if self.is_leaving() && !pass.outlines.is_empty() {
@@ -311,11 +311,16 @@ impl Reconciler {
             while under_way.len() < pass.window.get() && open.peek().is_some() {
                 let (mut pack, mut bytes) = (Vec::new(), 0);
                 let size = |(kept, ..): &Open| u64::from(kept.stored.bytes) + MIN_PACK_BYTES;
-                while let Some(next) = open.next_if(|it| bytes == 0 || bytes + size(it) <= pass.pack_bytes.get()) {
+                while let Some(next) =
+                    open.next_if(|it| bytes == 0 || bytes + size(it) <= pass.pack_bytes.get())
+                {
                     bytes += size(&next);
                     pack.extend(self.if_still_open(next, pass));
                 }
-                under_way.push(join(ready((Instant::now(), pack.iter().map(size).sum())), self.settle(pack, pass)));
+                under_way.push(join(
+                    ready((Instant::now(), pack.iter().map(size).sum())),
+                    self.settle(pack, pass),
+                ));
             }
             let Some(((began, bytes), ())) = under_way.next().await else { return };
             pass.pace(bytes, began.elapsed());

@@ -191,7 +191,8 @@ impl Reconciler {
                 Err(refusal) => {
                     let namespace = &jobs[some[0].0].kept.stored.namespace;
                     let quota = (refusal == Refusal::OverQuota).then(|| namespace.clone());
-                    break pass.refusals.borrow_mut().push((to, quota, reason));
+                    pass.refusals.borrow_mut().push((to, quota, reason));
+                    break;
                 }
             }
         }
@@ -223,8 +224,8 @@ async fn ask_holders<'a, T, F: Future<Output = std::io::Result<Vec<T>>>>(
         answers.push(Vec::new());
     }
     let questions = || by_holder.iter().flat_map(|(node, all)| all.chunks(MAX_ITEMS).map(|it| (*node, it)));
-    let asked =
-        questions().map(|(node, some)| timeout(READ_TIMEOUT, ask(node, some.iter().map(|it| it.1).collect())));
+    let asked = questions()
+        .map(|(node, some)| timeout(READ_TIMEOUT, ask(node, some.iter().map(|it| it.1).collect())));
     for ((node, some), replies) in questions().zip(join_all(asked).await) {
         for (&(at, id), reply) in some.iter().zip(replies.into_iter().flatten().flatten()) {
             answers[at].push(((node, id.fragment), reply));
@@ -234,7 +235,7 @@ async fn ask_holders<'a, T, F: Future<Output = std::io::Result<Vec<T>>>>(
 }
 
 /// The bytes for each of `to`.
-async fn make(sources: Vec<(Fragment, Bytes)>, to: &[Place], layout: Layout) -> Option<Vec<Vec<u8>>> {
+fn make(sources: Vec<(Fragment, Bytes)>, to: &[Place], layout: Layout) -> Option<Vec<Vec<u8>>> {
     if let ([(have, bytes)], [(_, wanted)]) = (&sources[..], to)
         && have == wanted
     {
@@ -242,9 +243,9 @@ async fn make(sources: Vec<(Fragment, Bytes)>, to: &[Place], layout: Layout) -> 
     }
     if sources.len() == layout.data() {
         let lost = Vec::from_iter(to.iter().map(|(_, fragment)| *fragment));
-        return spawn_blocking(move || rebuild(sources, &lost)).await.ok()?;
+        return rebuild(sources, &lost);
     }
-    let mut all = spawn_blocking(move || recut(sources, layout)).await.ok()??;
+    let mut all = recut(sources, layout)?;
     Some(to.iter().map(|(_, fragment)| std::mem::take(&mut all[fragment.index()])).collect())
 }
 

@@ -103,7 +103,7 @@ impl Inventory {
         let mut unmarked = BTreeMap::<_, (_, Vec<_>)>::new();
         for (&chunk, doubt) in &self.doubts {
             let is_spared = doubt.is_claimed() && (doubt.is_found || !with_claimed);
-            if !is_spared && self.mirror.listed(chunk).is_none() {
+            if !is_spared && !self.mirror.lists(chunk) {
                 let (used, chunks) = unmarked.entry(doubt.witness).or_default();
                 // A shard that is down may have a pinned fork of what was found.
                 *used = if doubt.is_unheard() { Age(u64::MAX) } else { *used };
