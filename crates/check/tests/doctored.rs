@@ -86,6 +86,21 @@ impl Story {
         self
     }
 
+    /// The shard of `session` is lost, and no other.
+    fn lose_shard_of(self, session: SessionNo, generation: u32) -> Self {
+        let epoch = 2 * u64::from(generation);
+        let story = self.token(generation - 1, epoch, [0, 1, 2]).fault(FaultKind::Kill, &[0, 1]);
+        let mut story = story.token(generation, epoch + 1, [2, 3, 4]);
+        for issue in story.record.tokens.iter_mut().rev().take(2) {
+            issue.slots = session.slot()..=session.slot();
+        }
+        story
+    }
+
+    fn find(self, answer: Answer) -> Self {
+        self.call(2, Op::Find { keys: vec![S.key(0), S.key(1)] }, answer)
+    }
+
     /// The same story, with everything taking `factor` times as long.
     fn slowed(mut self, factor: u64) -> Self {
         for call in &mut self.record.calls {
@@ -303,6 +318,34 @@ fn sessions_are_lost_only_with_two_of_their_group() {
     story.clone().fault(FaultKind::Kill, &[1]).token(1, 2, [2, 3, 4]).read(miss()).breaks(&[]);
     story.clone().fault(FaultKind::Kill, &[4]).token(1, 2, [1, 2, 3]).breaks(&[Fenced]);
     story.token(0, 2, [1, 2, 3]).read(miss()).breaks(&[Fenced]);
+}
+
+#[test]
+fn a_loss_excuses_only_the_stale_blocks_that_its_shard_may_have_listed() {
+    Story::begun().lose_shard_of(S, 1).find(stale(&[1, 2])).breaks(&[]);
+    Story::begun().find(stale(&[1, 2])).lose_shard_of(S, 1).breaks(&[RightBytes]);
+    Story::begun().lose_shard_of(CHILD, 1).find(stale(&[1, 2])).breaks(&[RightBytes]);
+    let fork = Op::Fork { parent: S, session: CHILD, blocks: None, exact: None };
+    Story::begun().call(0, fork, handle(5, 5, 2)).lose_shard_of(CHILD, 1).find(stale(&[1, 2])).breaks(&[]);
+
+    let put = |story: Story| {
+        let op = Op::Put { after: None, keys: vec![PUT_KEY], blocks: blocks(&[3]), versions: vec![3] };
+        story.call(2, op, Answer::Versions(vec![3]))
+    };
+    let find = |story: Story| story.call(2, Op::Find { keys: vec![PUT_KEY] }, stale(&[3]));
+    find(put(Story::begun()).lose_shard_of(S, 1)).breaks(&[]);
+    find(put(Story::begun().lose_shard_of(S, 1))).breaks(&[RightBytes]);
+}
+
+#[test]
+fn a_recovered_list_outlasts_only_a_free_that_its_backup_may_have_missed() {
+    Story::begun().free(Answer::Done).lose_shard_of(S, 1).find(stale(&[1, 2])).breaks(&[]);
+    let lost = Story::begun().lose_shard_of(S, 1);
+    lost.clone().free(unconfirmed()).find(stale(&[1, 2])).breaks(&[]);
+    let freed = lost.free(Answer::Done);
+    freed.clone().find(stale(&[1, 2])).overlapping(1).breaks(&[]);
+    freed.clone().lose_shard_of(S, 2).find(stale(&[1, 2])).breaks(&[]);
+    freed.find(stale(&[1, 2])).breaks(&[Fenced]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use super::Verdict;
 use super::fencing::Loss;
+use super::recovered::Recovery;
 use crate::Promise;
 use crate::record::{Answer, BlockNo, Call, Fault, FaultKind, Host, Micros, Op, Record, SessionNo};
 
@@ -17,6 +18,7 @@ const ETCD_GAP: Micros = 100_000;
 pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     let record = verdict.record;
     let put_by_turns = put_by_turns(record);
+    let recoveries = Vec::from_iter(losses.iter().map(|loss| Recovery::of(record, loss)));
     for call in &record.calls {
         match (&call.op, &call.answer) {
             (_, Answer::FellBack) if !has_cause(record, call) => {
@@ -35,8 +37,12 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
             // No shard has confirmed the session for which a block was put.
             (Op::Find { .. } | Op::StreamKeys { .. }, Answer::View { blocks, stale: true, .. })
                 if blocks.iter().any(|block| put_by_turns.contains(block)) => {}
-            (Op::Find { .. } | Op::StreamKeys { .. } | Op::Context { .. }, _)
-                if losses.iter().any(|loss| loss.since <= call.end) => {}
+            (
+                Op::Find { keys } | Op::StreamKeys { keys } | Op::Context { keys, .. },
+                Answer::View { blocks, missed, stale: true, .. },
+            ) if (0..blocks.len() + *missed as usize)
+                .zip(keys)
+                .any(|(at, key)| recoveries.iter().any(|it| it.may_give(call, *key, blocks.get(at)))) => {}
             (_, Answer::View { stale: true, .. }) => {
                 verdict.blame(Promise::RightBytes, call, "this call may not give stale blocks");
             }

@@ -7,6 +7,7 @@ mod misses;
 mod model;
 mod origins;
 mod progress;
+mod recovered;
 mod search;
 mod sessions;
 mod timeline;

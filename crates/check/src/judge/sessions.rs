@@ -7,6 +7,7 @@ use tensorkeel_core::Stamp;
 
 use super::fencing::Loss;
 use super::model::{Grant, List, Step};
+use super::recovered::Recovery;
 use super::search::{Claim, Event, Failure, linearize};
 use super::{Verdict, handles};
 use crate::Promise;
@@ -20,7 +21,8 @@ const IDLE: Micros = 60_000_000;
 pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     let mut calls: Vec<&Call> = verdict.record.calls.iter().collect();
     calls.sort_by_key(|call| call.start);
-    let mut histories = Histories { losses, ..Histories::default() };
+    let recoveries = losses.iter().map(|loss| Recovery::of(verdict.record, loss)).collect();
+    let mut histories = Histories { recoveries, ..Histories::default() };
     for &call in &calls {
         if let Op::Append { session, epoch, .. }
         | Op::Resolve { session, epoch, .. }
@@ -86,7 +88,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
 #[derive(Default)]
 struct Histories<'a> {
     events: BTreeMap<SessionNo, Vec<Event<'a>>>,
-    losses: &'a [Loss],
+    recoveries: Vec<Recovery<'a>>,
     /// The calls on each handle.
     uses: HashMap<(SessionNo, Stamp), Vec<&'a Call>>,
     /// The event of each handle's last append, if that is unconfirmed.
@@ -173,14 +175,14 @@ impl<'a> Histories<'a> {
     }
 
     /// A block that is found by its key still stands in its session, unless it was put or a fork may have it.
-    /// One that is stale after the loss of the session's shard has stood there once.
+    /// One that is stale while the session may have a recovered list has stood there once.
     fn add_find(&mut self, call: &'a Call, keys: &[u64], blocks: &[BlockNo]) {
         if let Some((&key, &block)) = keys.iter().zip(blocks).rfind(|(_, block)| !self.put.contains(block))
             && let Some((session, at)) = SessionNo::of_key(key)
             && self.forked.get(&session).is_none_or(|&forked| forked > call.end)
         {
             let is_recovered = matches!(call.answer, Answer::View { stale: true, .. })
-                && self.losses.iter().any(|it| it.slots.contains(&session.slot()) && it.since <= call.end);
+                && self.recoveries.iter().any(|it| it.may_list(call, session));
             let claim = match is_recovered {
                 true => Claim::Once(at as usize, vec![block]),
                 false => Claim::Certain(Step::Holds(at as usize, block)),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{NodeId, SessionId, ShardConfig};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, ShardState, Verdict};
@@ -24,6 +25,8 @@ struct Record {
     clock: u32,
     /// What each generation has recovered of it, if anything.
     recovered: BTreeMap<u32, Reference>,
+    /// What has been recovered from each generation, under whichever name.
+    kept: BTreeMap<u32, Reference>,
 }
 
 impl History {
@@ -77,10 +80,11 @@ impl History {
         for earlier in record.requests.values() {
             let Some((_, answer)) = earlier.answer.as_ref().filter(|(at, _)| *at < asked) else { continue };
             // The backup from which a chain is recovered may have missed its free.
-            let is_recovered =
-                record.recovered.keys().any(|generation| *generation > answer.as_of.generation);
+            let generation = reply.as_of.generation;
+            let recovered =
+                record.recovered.get(&generation).filter(|_| generation > answer.as_of.generation);
             let was_freed = |listed| {
-                !is_recovered
+                !recovered.is_some_and(|it| it.has_incarnation(listed))
                     && answer.verdict == Verdict::Applied
                     && earlier.op == SessionOp::Free(Some(listed))
             };
@@ -98,26 +102,39 @@ impl History {
         Ok(())
     }
 
-    /// A new generation may have no session under its own name, and no record that counts as confirmed.
+    /// A new generation may have no session under its own name, and no record that counts as confirmed or lasts for ever.
     pub(super) fn began_with(&mut self, state: &ShardState) -> Result<(), Violation> {
+        let generation = state.stamp().generation;
         for (id, session) in state.sessions() {
-            Promise::Freed.require(id.is_reserved() && session.is_recovered, || {
-                format!("{id} has outlasted its shard")
-            })?;
-            let record = self.sessions.entry(id.clone()).or_default();
-            record.recovered.insert(state.stamp().generation, Reference::recovered(id, session));
+            let is_marked =
+                id.is_reserved() && session.is_recovered && session.epoch.generation == generation;
+            Promise::Freed
+                .require(is_marked && matches!(session.retention, Retention::WhileUsed(_)), || {
+                    format!("{id} has outlasted its shard")
+                })?;
+            let (list, record) =
+                (Reference::recovered(id, session), self.sessions.entry(id.clone()).or_default());
+            record.recovered.insert(generation, list.clone());
+            let is_renamed = session.incarnation.generation == generation - 1;
+            let named =
+                self.sessions.keys().find(|it| is_renamed && !it.is_reserved() && it.recovered() == *id);
+            self.sessions.entry(named.unwrap_or(id).clone()).or_default().kept.insert(generation - 1, list);
         }
         Ok(())
     }
 
     /// Each generation of each session begins empty or with what it has recovered, and must be linearizable.
+    /// What the next one has recovered must have stood in it at some moment.
     pub(super) fn check(&self) -> Result<(), Violation> {
         for (session, record) in &self.sessions {
             let answers = record.requests.values().flat_map(|request| &request.answer);
-            for generation in answers.map(|(_, reply)| reply.as_of.generation).collect::<BTreeSet<_>>() {
+            let generations = answers.map(|(_, reply)| reply.as_of.generation);
+            for generation in generations.chain(record.kept.keys().copied()).collect::<BTreeSet<_>>() {
                 let start =
                     record.recovered.get(&generation).cloned().unwrap_or_else(|| Reference::of(session));
-                if let Err(moment) = linearize(&start, record.requests.values(), generation) {
+                if let Err(moment) =
+                    linearize((&start, record.kept.get(&generation)), record.requests.values(), generation)
+                {
                     let detail = format!(
                         "no order explains {session} in generation {generation}:{}",
                         record.around(moment)
@@ -149,5 +166,42 @@ impl Record {
             );
             text
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{ChunkId, ChunkRef, Digest, Incarnation, NodeKey};
+    use tensorkeel_protocol::state::{Command, Entry};
+
+    use super::*;
+    use crate::session;
+
+    /// A shard in which one session has been created with these chunks, and the history of that.
+    fn created(name: &SessionId, chunks: &[u8]) -> (ShardState, History) {
+        let (from, id) = (NodeId { key: NodeKey(1), incarnation: Incarnation(1) }, RequestId(1));
+        let chunk = |number: &u8| ChunkRef::bare(ChunkId(Digest::of(&[*number])), 1, 64);
+        let op = SessionOp::Create(chunks.iter().map(chunk).collect());
+        let (mut state, mut history) = (ShardState::empty(1), History::default());
+        history.asked(from, id, name, &op);
+        let command = Command::Session(name.clone(), op);
+        let entry = Entry { from, id, oldest_open: id, at: Default::default(), command };
+        history.answered(from, id, &state.apply(&entry, &mut |_, _| ())).unwrap();
+        (state, history)
+    }
+
+    #[test]
+    fn a_shard_may_recover_only_a_list_that_its_session_has_had() {
+        for (number, chunks, is_right) in
+            [(0, &[1, 2][..], true), (0, &[1, 3], false), (0, &[1], false), (1, &[1, 2], false)]
+        {
+            let (_, mut history) = created(&session(0), &[1, 2]);
+            let recovered = created(&session(number), chunks).0.recovered(2);
+
+            history.began_with(&recovered).unwrap();
+            history.began_with(&recovered.recovered(3)).unwrap();
+
+            assert_eq!(history.check().is_ok(), is_right, "{number} with {chunks:?}");
+        }
     }
 }

@@ -42,6 +42,8 @@ enum Kind<'a> {
         session: Option<&'a Session>,
         follows_write: bool,
     },
+    /// The next generation has recovered this from a backup, which may have been behind by any time.
+    Kept(&'a Reference),
 }
 
 struct Search<'a> {
@@ -56,7 +58,7 @@ struct Search<'a> {
 
 /// Fails with the moment of the first answer that no order explains.
 pub(super) fn linearize<'a>(
-    start: &Reference,
+    (start, kept): (&Reference, Option<&Reference>),
     requests: impl Iterator<Item = &'a Request>,
     generation: u32,
 ) -> Result<(), u32> {
@@ -80,6 +82,15 @@ pub(super) fn linearize<'a>(
             _ if is_write => moves.push(Move { request, answered: NEVER, kind: Kind::Write(None) }),
             _ => {}
         }
+    }
+    let read =
+        moves.first().map(|any| Request { asked: 0, answer: None, fenced: None, ..any.request.clone() });
+    match (kept, &read) {
+        (Some(kept), Some(request)) => {
+            moves.push(Move { request, answered: NEVER - 1, kind: Kind::Kept(kept) })
+        }
+        (Some(kept), None) if !start.is_source_of(kept) => return Err(NEVER),
+        _ => {}
     }
     moves.sort_by_key(|next| next.request.asked);
     let mut search = Search { done: vec![false; moves.len()], moves, visited: BTreeMap::new(), furthest: 0 };
@@ -173,6 +184,7 @@ impl Search<'_> {
             Kind::Write(Some(Verdict::Superseded)) if matches!(request.op, SessionOp::Expire(_)) => true,
             Kind::Write(Some(verdict)) => next.apply(request.from, &request.op) == *verdict,
             Kind::Write(None) => next.apply(request.from, &request.op) == Verdict::Applied && next != *state,
+            Kind::Kept(kept) => next.is_source_of(kept),
             Kind::List { session, follows_write } => {
                 (!follows_write || self.done[i - 1]) && next.matches(*session)
             }
@@ -203,7 +215,7 @@ mod tests {
         let check = |fenced| {
             let open = request(SessionOp::Open, 0, None, fenced);
             linearize(
-                &Reference::of(&session),
+                (&Reference::of(&session), None),
                 [open, probe(2, Verdict::Missing), probe(4, Verdict::Applied)].iter(),
                 1,
             )

@@ -125,6 +125,20 @@ impl Reference {
         Verdict::Applied
     }
 
+    /// Whether `kept` is what a shard would recover of the session as it stands.
+    pub(super) fn is_source_of(&self, kept: &Self) -> bool {
+        let (Some(live), Some(kept)) = (&self.session, &kept.session) else { return false };
+        let is_same = match (live.incarnation, kept.incarnation) {
+            (Label::Above(floor), Label::Is(stamp)) => stamp > floor,
+            (ours, theirs) => ours == theirs,
+        };
+        is_same && live.home == kept.home && live.blocks == kept.blocks
+    }
+
+    pub(super) fn has_incarnation(&self, incarnation: Stamp) -> bool {
+        self.session.as_ref().is_some_and(|live| live.incarnation == Label::Is(incarnation))
+    }
+
     /// Whether `listed` is the session as it stands.
     pub(super) fn matches(&mut self, listed: Option<&Session>) -> bool {
         let (Some(live), Some(listed)) = (&mut self.session, listed) else {
