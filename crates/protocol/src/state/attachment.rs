@@ -96,6 +96,10 @@ impl AttachedTo {
     /// What is left of it once another put relies on the chain.
     pub(super) fn shared(&self, now: Stamp, with: Option<&PutFor>) -> Option<Self> {
         let renewed = Self::new(now, with?);
+        // Nobody is promised a milestone, so it must not make a chain outlast the frees of both sessions.
+        if renewed.session != self.session && renewed.anchor.is_some() {
+            return Some(self.clone());
+        }
         let bound_at = renewed.bound_at.max(self.bound_at);
         let put_after = renewed.put_after.max(self.put_after);
         let anchor = self.anchor.and(renewed.anchor);

@@ -157,6 +157,29 @@ fn a_truncate_takes_the_states_behind_it_and_no_others() {
 }
 
 #[test]
+fn a_milestone_that_two_sessions_have_made_goes_with_the_first() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for twins_host in [0, 1] {
+            for (host, name) in [(0, "agent"), (twins_host, "twin")] {
+                let new = [blocks(0..18), blocks(STATE + 18..STATE + 19)].concat();
+                sim.cache(host).open(name).await?.with_state(1).append(new).await?;
+                sim.rest(3).await;
+            }
+            let found = async || anyhow::Ok(sim.cache(2).resolve(&[key(STATE + 18)]).await?.len());
+
+            sim.cache(0).free("twin").await?;
+            assert_eq!(found().await?, 1);
+            sim.cache(0).free("agent").await?;
+            assert_eq!(found().await?, 0);
+            sim.rest(120).await;
+            assert_eq!(written(&sim)?, [0; 0]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn more_state_than_blocks_is_refused() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
