@@ -69,7 +69,15 @@ By keys, over half of the misses are marked as shed. A chain whose shard is down
 ## Tests
 
 `stories/recovered.rs`, and `a_recovered_list_goes_after_its_time_however_much_it_is_used`. The machines' simulator now begins each generation's model from what was recovered, and requires that all of it is flagged and has a reserved name.
-The judge of `check` allows a stale answer by keys after a loss, if the block has stood in its session at some time.
+Its search for an order must also find a moment of the lost generation at which the session had exactly that list. Comparing with the backup's state would have trusted the product again.
+
+The judge of `check` at first excused every stale answer by keys after any loss. It now wants a block from before the loss, which was put or which a session of that shard may have listed.
+After a free or a first append in the new generation, the list must be gone. Doctored records show each rule, except that of the append.
+
+## Listing them
+
+`sessions` hid recovered lists, so freeing all that it gave left them for an hour. It now gives their reserved names, which `free` accepts and no other call does.
+The session's own name would read better, but a record keeps only its hash, and a field for it would enlarge every record.
 
 ## What is left
 

@@ -89,7 +89,7 @@ pub enum SessionRequest {
 }
 
 impl SessionRequest {
-    /// The [reserved](SessionId::is_reserved) name that it uses, if any.
+    /// The [reserved](SessionId::is_reserved) name that it uses, if any. A recovered list may only be freed.
     pub fn reserved_name(&self) -> Option<SessionId> {
         match self {
             Self::Fork(Fork { parent, child, .. }) => {
@@ -101,6 +101,7 @@ impl SessionRequest {
                     .filter(SessionId::is_reserved)
             }
             Self::IsDown(_) => None,
+            Self::Free(session, _) if session.is_recovered() => None,
             Self::Open(session, _)
             | Self::Append(Append { session, .. })
             | Self::Resolve { session, .. }

@@ -453,8 +453,9 @@ fn listed_bytes(SessionInfo { session, home, owner, .. }: &SessionInfo) -> usize
     ENTRY_BYTES + session.namespace.0.as_str().len() + names.map(str::len).sum::<usize>()
 }
 
+/// A recovered list counts too, or else freeing all that is listed would leave it.
 fn is_named(info: &SessionInfo) -> bool {
-    !info.session.is_reserved()
+    info.session.as_chain().is_none()
 }
 
 fn unknown(name: &Name) -> Error {

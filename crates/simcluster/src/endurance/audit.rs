@@ -86,8 +86,9 @@ pub(super) async fn end_everything(stage: &Stage, agents: &mut [Agent]) -> Resul
 async fn lists_are_exact(stage: &Stage, agents: &[Agent]) -> Result<()> {
     let listed =
         stage.sim.eventually(async || Ok(stage.sim.cache(stage.any_host()).sessions().await?)).await?;
-    let mut listed =
-        BTreeMap::from_iter(listed.iter().map(|it| (it.session.name.as_str(), it.blocks as usize)));
+    // A lost shard's backup may have missed a free.
+    let confirmed = listed.iter().filter(|it| !it.session.is_recovered());
+    let mut listed = BTreeMap::from_iter(confirmed.map(|it| (it.session.name.as_str(), it.blocks as usize)));
     for session in agents.iter().flat_map(|agent| &agent.sessions) {
         let (len, expected) = (listed.remove(session.name.as_str()), session.blocks.len());
         let is_excused = len.is_none() && !stage.ledger.is_owed(session.blocks[0]);

@@ -110,7 +110,7 @@ fn a_turn_adopts_its_recovered_list_without_writing_it_again() {
         scene.lose().await?;
         sim.rest(60).await;
 
-        assert_eq!(sim.cache(0).sessions().await?.len(), 0);
+        assert!(sim.cache(0).sessions().await?.iter().map(|it| it.session.is_recovered()).eq([true; 3]));
         let adoption = async || {
             for ((name, (_, host)), numbers) in conversations() {
                 assert!(matches!(sim.cache(host).read(name).await, Err(Error::Miss(_))));
@@ -235,6 +235,29 @@ fn frees_and_drops_remove_what_was_recovered_from_the_drives_too() {
             Ok(())
         })
         .await
+    });
+}
+
+#[test]
+fn freeing_all_that_is_listed_leaves_no_recovered_list() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let (Scene { sim, others, .. }, [name]) = (&scene, scene.names());
+        sim.cache(others[0]).open(&name).await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+        scene.lose().await?;
+        assert_eq!(scene.found(others[1], &(0..100)).await?, (100, true));
+
+        for info in sim.cache(others[2]).sessions().await? {
+            sim.cache(others[2]).free(info.session.name.as_str()).await?;
+        }
+
+        for host in sim.running() {
+            assert_eq!(scene.found(host, &(0..100)).await?, (0, false));
+        }
+        sim.rest(120).await;
+        assert!(sim.cache(0).sessions().await?.is_empty() && !scene.is_on_drives(&(0..100)));
+        Ok(())
     });
 }
 
