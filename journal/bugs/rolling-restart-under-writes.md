@@ -33,3 +33,6 @@ A host that returns with empty drives is not ready until it has all of the other
 
 Its story, `one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_that_takes`, showed a second fault: 1 of 60 chunks had been copied after 33 s.
 The reconciler read sixteen at once, they shared the slow drive, and all timed out together, again and again. It now starts with two, adds one for each that is quick, and takes one away for each that is slow.
+
+**It still misses on very slow drives.** At 2 MB/s, with a debugging build on a busy machine, two runs of three missed the session. The read takes 1.5 s when the drives are calm, took 2.2 s in the run that passed, and gave up after 2.7 s in one that failed.
+The returned host has the chunks cut anew at that moment, on the same drives. So the likely cause is [the limit of 2 s on a read](slow-drive-is-missed.md), and no loss of fragments. They were counted only in the run that passed.
