@@ -58,4 +58,17 @@ Fewer keys to draw from was the simpler way. With 4,096, a fleet of 1,152 that r
 
 ## What still grows
 
-In memory, each node keeps about 100 bytes for each departed name until it restarts. Each shard keeps a receipt for each name that has written to it, and that outlasts restarts.
+In memory, each node keeps about 100 bytes for each departed name until it restarts.
+
+## Receipts
+
+Each shard kept a receipt for every name that had written to it. Its owner now logs a command that drops one, an hour after the host has left and the last record has stopped naming it (`idle::departures`).
+While a record names it, the receipt is how a node that starts later learns of the death.
+
+| option | why not |
+|---|---|
+| Drop it at once | An expired process may still run, and repeat a write to a new owner that has not heard of the expiry |
+| One floor, below which all lives are dead | A single old member holds it down |
+| Refuse writers that the owner does not know as members | A host that joins just before an outage of etcd could not write |
+
+Only the chosen one was built. It assumes that no owner's list of members is an hour behind that of an earlier owner, while the removed process still repeats a write.

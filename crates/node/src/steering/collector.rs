@@ -231,10 +231,18 @@ impl Collector {
         let collector = self.of_shard(shard.0)?;
         collector.borrow_mut().set_retentions(&self.rules.current().tenants);
         let mut pass = collector.borrow_mut().begin_pass(now, (&state, time), pause, silent);
+        collector.borrow_mut().note_departures(&pass, &state, self.directory.machine().topology());
         walk(state.sessions(), |(id, record)| {
             collector.borrow_mut().visit(&mut pass, self.directory.machine().topology(), id, record);
         })
         .await;
+        let departed = collector.borrow().departed(now);
+        if !departed.is_empty() {
+            let (directory, forget) = (self.directory.clone(), Command::Forget(departed));
+            spawn_local(
+                async move { directory.commit(shard.0, forget, Instant::now() + TIMEOUT, drop).await },
+            );
+        }
         if time.since(state.time()) >= collector.borrow_mut().end_pass(pass) {
             let this = self.clone();
             spawn_local(async move { this.can_commit(shard.0).await });

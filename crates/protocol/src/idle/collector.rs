@@ -11,6 +11,7 @@ use std::time::Duration;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{Namespace, NodeId, SessionId, Slot, Stamp, Tenant, TenantRules};
 
+use super::departures::Departures;
 use super::look::{Look, Progress};
 use super::{MIN_SLACK, MISSED_FOR, slack};
 use crate::Time;
@@ -50,6 +51,7 @@ pub struct Collector {
     lives: BTreeSet<NodeId>,
     /// A pass schedules the lifetimes that end within this time.
     reach: Duration,
+    departures: Departures,
 }
 
 /// A pass over all of the shard's records. It sends nothing.
@@ -109,6 +111,7 @@ impl Collector {
             last_pass,
             lives,
             reach,
+            departures: Departures::default(),
         }
     }
 
@@ -186,8 +189,19 @@ impl Collector {
         }
     }
 
+    /// Has the pass that has just begun look for records that name departed hosts.
+    pub fn note_departures(&mut self, pass: &Pass, state: &ShardState, topology: &Topology) {
+        self.departures.begin_pass(pass.now, state, topology);
+    }
+
+    /// After a pass, those whose receipts the shard may [forget](crate::state::Command::Forget).
+    pub fn departed(&self, now: Time) -> Vec<NodeId> {
+        self.departures.due(now)
+    }
+
     /// Shows the pass one record.
     pub fn visit(&mut self, pass: &mut Pass, topology: &Topology, id: &SessionId, record: &Session) {
+        self.departures.visit(record);
         let (now, idle) = (pass.now, pass.time.since(record.used));
         let slack = slack(record.retention);
         pass.least_slack = Some(pass.least_slack.map_or(slack, |least| least.min(slack)));

@@ -8,6 +8,7 @@
 //! doubles. See `journal/freeing-idle-records.md`.
 
 mod collector;
+mod departures;
 mod look;
 
 use std::time::Duration;

@@ -49,6 +49,8 @@ pub enum Command {
     Keyed(SessionId, SessionOp, ChunkKeys),
     /// Gives the keys of chunks that a chain has inherited, or that an earlier format listed without them.
     Describe(SessionId, ChunkKeys),
+    /// Drops the receipts of these processes and of their earlier lives. Their hosts have left for good.
+    Forget(Vec<NodeId>),
 }
 
 /// How a new chain has come by what it inherits.
@@ -68,6 +70,7 @@ impl Command {
             Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps { .. })
                 | Self::Used(_)
                 | Self::Describe(..)
+                | Self::Forget(_)
         )
     }
 
@@ -77,7 +80,9 @@ impl Command {
             Self::Session(id, _) | Self::Keyed(id, ..) | Self::Branch(id, ..) => {
                 Self::Cancel(Some(id.clone()))
             }
-            Self::Link(..) | Self::Fence | Self::Used(_) | Self::Describe(..) => Self::Cancel(None),
+            Self::Link(..) | Self::Fence | Self::Used(_) | Self::Describe(..) | Self::Forget(_) => {
+                Self::Cancel(None)
+            }
             Self::Cancel(_) => self.clone(),
         }
     }

@@ -274,6 +274,10 @@ impl ShardState {
                 uses.iter().for_each(|(id, usage)| self.sessions.note_usage(self.time, id, *usage));
                 Verdict::Applied
             }
+            Command::Forget(nodes) => {
+                nodes.iter().for_each(|node| self.receipts.forget(*node));
+                Verdict::Applied
+            }
             Command::Fence => {
                 self.fence = self.stamp;
                 Verdict::Applied

@@ -85,6 +85,7 @@ impl Entry {
             Command::Describe(_, keys) => of_keys(keys),
             Command::Session(_, op) => op.chunks().len(),
             Command::Link(_, LinkOp::Remove(links)) => links.len() * LINK_SIZE,
+            Command::Forget(nodes) => nodes.len() * LINK_SIZE,
             Command::Used(uses) => uses.len() * LINK_SIZE,
             _ => 0,
         }

@@ -1,7 +1,7 @@
 //! Exactly-once execution of writes, however often and through whichever owner they are retried.
 //!
 //! A verdict is kept until its requester says that it has it. From then on the request's id is below a
-//! floor, so a late duplicate does nothing. That is one record for each node, with no timer and no tombstone.
+//! floor, so a late duplicate does nothing. That is one record for each node, until it has left for good.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -57,6 +57,15 @@ impl Receipts {
             *latest = incarnation.max(*latest);
         }
         Self { accounts: BTreeMap::new(), readers }
+    }
+
+    pub(super) fn forget(&mut self, NodeId { key, incarnation }: NodeId) {
+        if self.accounts.get(&key).is_some_and(|account| account.incarnation <= incarnation) {
+            self.accounts.remove(&key);
+        }
+        if self.readers.get(&key).is_some_and(|reader| *reader <= incarnation) {
+            self.readers.remove(&key);
+        }
     }
 
     pub(super) fn note_reader(&mut self, Entry { from, command, .. }: &Entry) {
