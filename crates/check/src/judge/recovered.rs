@@ -23,11 +23,10 @@ impl<'a> Recovery<'a> {
         let (mut this, mut forks) = (Self { loss, blocks, put_keys, sessions, ended }, Vec::new());
         for call in record.calls.iter().filter(|call| call.answer.may_have_landed()) {
             match (&call.op, call.start <= loss.seen) {
-                (Op::Append { session, epoch, at, .. }, _) if epoch.generation >= loss.generation => {
-                    if *at == 0 {
-                        this.end(*session, call);
-                    }
+                (Op::Append { session, epoch, at: 0, .. }, _) if epoch.generation >= loss.generation => {
+                    this.end(*session, call);
                 }
+                (Op::Append { epoch, .. }, _) if epoch.generation >= loss.generation => {}
                 (Op::Free { session }, false) => this.end(*session, call),
                 (Op::Append { session, blocks, .. }, true) => {
                     this.blocks.extend(blocks);
