@@ -32,7 +32,8 @@ impl Departures {
     }
 
     pub(super) fn visit(&mut self, record: &Session) {
-        for node in record.holders.iter().map(|holder| holder.node).chain([record.home]) {
+        let target = record.moving.iter().map(|it| it.target);
+        for node in record.holders.iter().map(|holder| holder.node).chain([record.home]).chain(target) {
             self.0.remove(&node.key);
         }
     }
