@@ -72,3 +72,4 @@ While a record names it, the receipt is how a node that starts later learns of t
 | Refuse writers that the owner does not know as members | A host that joins just before an outage of etcd could not write |
 
 Only the chosen one was built. It assumes that no owner's list of members is an hour behind that of an earlier owner, while the removed process still repeats a write.
+Even then it repeats only a cancellation, once the call's deadline has passed. An append would be refused besides, since no record has that process as its home.

@@ -53,10 +53,7 @@ During seed 833 the machine's host was short of processors, for both sides.
 
 The bytes written to disk are within 1%. No run had a wrong block or a failed turn, and only the old side missed blocks, on seed 833.
 
-## Left
+## What it got wrong
 
-A copy is listed once it can be read, even if a fault has left it with less parity than its original. It then depends on repair.
-One simulated run of 50, with the repair that preceded recorded groups, missed a block whose fork had cut its chunk just before a link and a drive failed. The cause was not established.
-
-A fix was built that lists the copy only once it has as many spare fragments as its original. It was not kept, since nothing could be shown to need it.
-24 stories on four hosts passed with and without it: one holder's drives hung or failed, slow beforehand or not, and the home lost power 4 to 110 s after the cut. None of them lost packets, as that run did.
+A copy was listed once it could be read, even with less parity than its original. One simulated run of 50 missed a block whose fork had cut its chunk just before a link and a drive failed.
+A fix was built and not kept, since 24 stories passed without it. None of them lost packets, as that run did. [One that does loses the blocks](bugs/rewinds-copy-is-lost.md), and so did a late commit. Both are fixed.

@@ -144,7 +144,10 @@ impl Sessions {
         memory.admit(&chunk);
         drop((original, chunk));
         // The original is erased once it is not listed, so the copy must be on the drives before.
-        timeout(MAX_PAUSE, store.disks().secure(copy, reference)).await.ok().filter(|is_there| *is_there)?;
+        timeout(MAX_PAUSE, store.disks().secure(copy, part, reference))
+            .await
+            .ok()
+            .filter(|is_there| *is_there)?;
 
         let deadline = Instant::now() + STEP_TIME;
         let lock = self.lock(session, deadline).await.ok()?;

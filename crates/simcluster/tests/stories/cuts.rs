@@ -1,9 +1,12 @@
 //! Truncates and forks that end inside a chunk on the drives.
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use tensorkeel_client::Session;
-use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, key, story};
+use tensorkeel_simcluster::{DriveFault, LinkFault, Shape, Sim, blocks, key, story};
+use tokio::time::sleep;
 
 /// Each has two blocks that stay and fourteen that are cut off, on the drives.
 const SESSIONS: [(&str, u64); 2] = [("truncated", 0), ("parent", 100)];
@@ -136,6 +139,76 @@ fn blocks_that_are_cut_off_leave_the_drives_although_their_session_never_rests_o
             assert_eq!(sim.cache(host).open("truncated").await?.resolve().await?.len(), 6);
             sim.rest(1).await;
         }
+
+        check_erased(&sim)
+    });
+}
+
+/// A session of sixteen blocks on the drives, at home on host 0. The owner of its shard, which comes last, has none of them.
+async fn written_apart_from_its_owner(sim: &Sim) -> Result<(String, Session, usize)> {
+    for first in (0..10_000).step_by(100) {
+        let name = format!("agent-{first}");
+        let (session, owner) = (sim.cache(0).open(&name).await?, sim.owner_of(&name, 0).await?);
+        session.append(blocks(first..first + 16)).await?;
+        sim.rest(2).await;
+        if owner != 0 && sim.client(owner).status().await?.disk.fragments == 0 {
+            return Ok((name, session, owner));
+        }
+        sim.cache(0).free(&name).await?;
+        sim.rest(20).await;
+    }
+    bail!("every owner is a holder")
+}
+
+#[test]
+fn a_copy_stays_on_the_drives_however_late_its_commit_lands() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(8).arg("--cache-stripe=3+1")).await;
+        let (name, session, owner) = written_apart_from_its_owner(&sim).await?;
+        session.truncate(2).await?;
+
+        // The request is on its way when its sender stops.
+        sleep(Duration::from_millis(1900)).await;
+        sim.harm_links(&[0], &[owner], LinkFault::Slow(Duration::from_secs(7)));
+        sleep(Duration::from_millis(300)).await;
+        sim.pause(0);
+        sim.rest(120).await;
+
+        assert_eq!(sim.cache(owner).read(&name).await?.len(), 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_without_parity_does_not_replace_an_original_that_has_some() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let session = sim.cache(0).open("agent").await?;
+        session.append(blocks(0..16)).await?;
+        sim.rest(5).await;
+        sim.harm_links(&[0], &[1, 2, 3], LinkFault::LosesLargePackets);
+        session.truncate(2).await?;
+        sim.rest(20).await;
+
+        sim.lose_power(0);
+        sim.rest(120).await;
+
+        assert_eq!(sim.cache(1).read("agent").await?.len(), 2);
+        check_erased(&sim)
+    });
+}
+
+#[test]
+fn blocks_that_are_cut_off_leave_the_drives_although_a_holder_stays_away() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(2)).await;
+        let session = sim.cache(0).open("agent").await?;
+        session.append(blocks(0..16)).await?;
+        sim.rest(5).await;
+        sim.terminate(1).await?;
+
+        session.truncate(2).await?;
+        sim.rest(120).await;
 
         check_erased(&sim)
     });

@@ -48,7 +48,9 @@ use tensorkeel_core::{
 };
 use tensorkeel_disk::{Drives, Options};
 use tensorkeel_packing::Codes;
-use tensorkeel_protocol::disk::{Claim, Goal, Inventory, Locations, RecordKey, Reference, stripe_of};
+use tensorkeel_protocol::disk::{
+    Claim, Goal, Inventory, Locations, RecordKey, Reference, layout_of, stripe_of,
+};
 use tensorkeel_transport::Transport;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -267,20 +269,24 @@ impl Disks {
         self.states.write_unlisted(session, lists);
     }
 
-    /// Writes `copy`, which is in memory, unless the drives have it. Returns whether they then do.
+    /// Writes `copy`, which is in memory, unless the drives have it. Returns whether it then outlasts as many losses as `original`.
     ///
-    /// It takes the place of blocks that are on the drives, so it counts as continuing those.
-    pub(crate) async fn secure(&self, copy: ChunkRef, reference: Reference) -> bool {
-        // No record lists it yet, so one that is there already might be about to be erased.
-        let scope = || Scope::Claiming(Claim::of(RecordKey::of(&reference.session)));
+    /// They keep it for as long as the session lists either. It counts as continuing blocks that are on the drives.
+    pub(crate) async fn secure(&self, copy: ChunkRef, original: ChunkRef, reference: Reference) -> bool {
+        let claim = Claim { replaces: Some(original.id), ..Claim::of(RecordKey::of(&reference.session)) };
         let is_there = async || {
             self.writer.until(|| !self.writer.is_queued(copy.id)).await;
-            self.locator
-                .find(&[copy], Goal::Whole, scope())
-                .await
-                .locations
-                .iter()
-                .all(Locations::is_readable)
+            let found = self.locator.find(&[copy, original], Goal::Whole, Scope::Claiming(claim)).await;
+            let layout = copy.stripe.and_then(|stripe| layout_of(&self.locator.groups.of(stripe)));
+            // A holder that only this node cannot hear may have more of the original.
+            let topology = self.locator.groups.topology();
+            let is_away = |node: &NodeId| {
+                topology.is_deposed(*node) || topology.member(node.key).is_none_or(|it| it.stopping)
+            };
+            found.locations[0].surplus().is_some_and(|surplus| {
+                Some(surplus) >= layout.map(|it| it.parity())
+                    || found.unheard.iter().all(is_away) && Some(surplus) >= found.locations[1].surplus()
+            })
         };
         if is_there().await {
             return true;

@@ -31,6 +31,8 @@ pub struct Inventory {
     mirror: Mirror,
     doubts: BTreeMap<Fingerprint, Doubt>,
     claimants: Claimants,
+    /// The chunks that a record may yet list [in place of another](Claim::replaces), with that one and the time of the claim.
+    copies: BTreeMap<(Fingerprint, RecordKey), (Fingerprint, Time)>,
     /// Each with the size of its fragments. An empty place is used again.
     namespaces: Vec<(Namespace, u64)>,
     stripes: BTreeMap<Stripe, Tally>,
@@ -87,6 +89,8 @@ pub struct Stored {
 pub struct Claim {
     /// The record. It was committed before this was sent.
     pub record: RecordKey,
+    /// It does not list the chunks yet, but may in place of this one. So the claim holds for as long as it lists that.
+    pub replaces: Option<ChunkId>,
     /// It is pinned.
     pub is_pinned: bool,
     /// Since the chunks were last used, if a holder only passes them on. Otherwise this is a use.
@@ -184,9 +188,10 @@ impl Inventory {
             self.mirror.records.entry(claim.record).and_modify(|record| record.used = age);
         }
         for &chunk in chunks {
-            if self.of_chunk(chunk).next().is_none() {
+            if self.of_chunk(chunk).next().is_none() || claim.replaces == Some(chunk) {
                 continue;
             }
+            self.copies.extend(claim.replaces.map(|it| ((chunk.into(), claim.record), (it.into(), now))));
             self.note_if_missed(chunk.into());
             if claim.idle.is_none() {
                 self.touched.insert(chunk, claim.record);
@@ -416,7 +421,7 @@ impl Inventory {
         // One that has just been evicted here is older than all.
         let used = self.last_use(chunk.into()).max(of_record).unwrap_or_default();
         let idle = Some(Duration::from_nanos(self.age(now).0.saturating_sub(used.0)));
-        Claim { record, is_pinned: self.is_pinned(chunk.into()), idle }
+        Claim { is_pinned: self.is_pinned(chunk.into()), idle, ..Claim::of(record) }
     }
 
     /// `stripe` no longer needs a fragment here. It is released unless another stripe does.
@@ -542,12 +547,22 @@ impl Inventory {
         census: Census,
         after: Option<Fingerprint>,
     ) -> Option<Fingerprint> {
+        if after.is_none() {
+            self.copies.retain(|(_, record), (original, at)| {
+                *at >= census.as_of
+                    || census.is_silent(Span::of(*record))
+                    || self.mirror.records.get(record).is_some_and(|it| it.chunks.contains(original))
+            });
+        }
         let doubts = self.doubts.range((after.map_or(Unbounded, Excluded), Unbounded)).take(DOUBTS_AT_ONCE);
         let doubts = Vec::from_iter(doubts.map(|(chunk, doubt)| (*chunk, *doubt)));
         for &(chunk, mut doubt) in &doubts {
             let is_silent = self.claimants.check(chunk, census) || census.is_silent(Span::of(doubt.witness));
-            let is_checked =
-                |at: Time| at < census.as_of && !is_silent || !Safeguard::ClaimsAwaitTheirShard.is_on();
+            let is_copy =
+                self.copies.range((chunk, RecordKey(0))..=(chunk, RecordKey(u64::MAX))).next().is_some();
+            let is_checked = |at: Time| {
+                at < census.as_of && !is_silent && !is_copy || !Safeguard::ClaimsAwaitTheirShard.is_on()
+            };
             let (misses, sure_misses) = match doubt.state {
                 State::Claimed { pinned_at } if !is_checked(doubt.since) => {
                     // The forks of a busy prompt must not keep a pin from ever being checked.
@@ -677,7 +692,7 @@ impl Witness {
 impl Claim {
     /// That of a use of an unpinned record.
     pub fn of(record: RecordKey) -> Self {
-        Self { record, is_pinned: false, idle: None }
+        Self { record, replaces: None, is_pinned: false, idle: None }
     }
 }
 

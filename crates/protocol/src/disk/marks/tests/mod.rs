@@ -452,3 +452,24 @@ fn a_later_claim_leaves_a_fork_in_a_silent_shard_its_chunks_also_after_a_restart
         assert_eq!(world.shown(), [0]);
     }
 }
+
+#[test]
+fn a_copy_that_is_not_listed_yet_stays_while_any_record_that_has_claimed_it_lists_its_original() {
+    let mut world = World::new();
+    world.append(0, [0]);
+    (1..3).for_each(|child| world.fork(0, child, 1));
+    for record in [1, 2] {
+        let claim = Claim { replaces: Some(chunk(0)), ..Claim::of(key(record)) };
+        world.holder.add(world.now, &stored(1), claim);
+    }
+
+    for record in [2, 1] {
+        world.wait(600);
+        world.rounds(5);
+        assert_eq!(world.shown(), [0, 1]);
+        world.free(record);
+    }
+    world.rounds(2);
+
+    assert!(world.shown() == [0] && !world.holder.has_doubts());
+}
