@@ -196,10 +196,10 @@ mod tests {
             [(0, &[1, 2][..], true), (0, &[1, 3], false), (0, &[1], false), (1, &[1, 2], false)]
         {
             let (_, mut history) = created(&session(0), &[1, 2]);
-            let recovered = created(&session(number), chunks).0.recovered(2);
+            let recovered = created(&session(number), chunks).0.recovered(2, &BTreeSet::new());
 
             history.began_with(&recovered).unwrap();
-            history.began_with(&recovered.recovered(3)).unwrap();
+            history.began_with(&recovered.recovered(3, &BTreeSet::new())).unwrap();
 
             assert_eq!(history.check().is_ok(), is_right, "{number} with {chunks:?}");
         }
