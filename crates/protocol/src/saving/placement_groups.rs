@@ -67,6 +67,8 @@ pub fn plan_placement_groups(
 
     let taken: BTreeSet<u32> = saved.iter().map(|placement_group| placement_group.id.index).collect();
     let mut indexes = indexes.filter(|index| !taken.contains(index));
+    // Each writer's host makes a pair of its own anyway. With one seed, all second copies would cross one host's link.
+    let seed = if share.others.is_empty() { upload.0 } else { mix(upload.0, publisher.0) };
     let mut plan = Vec::new();
     for ((preferred, stripe, are_deltas), forms) in groups {
         let max_bytes = if are_deltas { delta_group_bytes(&forms) } else { MAX_PLACEMENT_GROUP_BYTES };
@@ -78,7 +80,7 @@ pub fn plan_placement_groups(
             };
             let id = PlacementGroupId { upload, index };
             let placement_group = PlacementGroup { id, stamp: 0, blobs, deltas, holders: Vec::new() };
-            plan.push(Planned { placement_group, preferred: preferred.clone(), seed: mix(upload.0, stripe) });
+            plan.push(Planned { placement_group, preferred: preferred.clone(), seed: mix(seed, stripe) });
         }
     }
     plan

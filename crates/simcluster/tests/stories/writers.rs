@@ -57,6 +57,21 @@ fn many_writers_on_one_node_save_each_blob_once_and_one_can_repeat_its_call_alon
 }
 
 #[test]
+fn no_host_takes_the_second_copies_of_all_writers() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(10)).await;
+
+        try_join_all((0..10).map(|index| write(&sim, index as usize, (index, 10), "a", "{}"))).await?;
+
+        let located = sim.client(0).locate("model", "1").await?;
+        for key in located.holders() {
+            assert!(located.placement_groups.iter().any(|it| it.holders.iter().all(|id| id.key != key)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn parts_of_different_attempts_never_make_a_version() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
