@@ -47,6 +47,14 @@ impl WeightCache {
         self.0.lock().iter().filter(|(_, shard)| shard.strong_count() > 0).map(|(blob, _)| *blob).collect()
     }
 
+    /// How much is here of all the shards that are held for any topic of `shard`.
+    pub(super) fn loaded_bytes_beside(&self, shard: &Resident) -> u64 {
+        let topics = shard.holds.lock().clone();
+        let all = Vec::from_iter(self.0.lock().values().filter_map(Weak::upgrade));
+        let beside = all.iter().filter(|it| topics.iter().any(|&topic| it.is_held_for(topic)));
+        beside.map(|it| it.loaded_bytes()).sum()
+    }
+
     /// Gives each shard its extent, unless it has found one meanwhile. They stay for as long as the result does.
     pub(super) fn insert(&self, shards: impl Iterator<Item = (Blob, Extent)>) -> Vec<Arc<Resident>> {
         let mut residents = self.0.lock();

@@ -21,7 +21,7 @@ use super::Weights;
 use super::cache::Resident;
 use super::feed::{CONTENDED_RETRY, MAX_LANES};
 use super::holds::Hold;
-use super::spread::{Cargo, STALL};
+use super::spread::{Cargo, STALL, arrival};
 
 /// The shards of one load that can be rebuilt.
 pub(super) struct Rebuild {
@@ -36,14 +36,17 @@ struct Job {
 }
 
 impl Rebuild {
-    /// `None` if none of the `wanted` shards that are lacking has an earlier form here.
+    /// `None` if none of the `wanted` shards that are lacking has an earlier form here, or on its way.
     pub(super) fn plan(weights: &Weights, located: &Located, wanted: &[Blob]) -> Option<Self> {
         let mut deltas = HashMap::from_iter(located.deltas().map(|delta| (delta.shard(), delta)));
         let complete = |blob| weights.cache.get(&blob).filter(|it| it.is_complete());
+        let arriving = |blob| weights.cache.get(&blob).filter(|it| it.is_held());
         let job = |&shard: &Blob| {
             let delta = deltas.remove(&shard).filter(|_| complete(shard).is_none())?;
-            let (done, base) =
-                (0..delta.steps.len()).rev().find_map(|it| Some((it, complete(delta.after(it))?)))?;
+            let forms = || (0..delta.steps.len()).rev().map(|done| (done, delta.after(done)));
+            let (done, base) = forms().find_map(|(done, form)| Some((done, complete(form)?))).or_else(|| {
+                forms().find_map(|(done, form)| Some((done, arriving(form).filter(|_| form != shard)?)))
+            })?;
             Some((Job { shard, patches: delta.patches().skip(done).collect() }, base))
         };
         let (jobs, bases): (Vec<_>, _) = wanted.iter().filter_map(job).unzip();
@@ -55,7 +58,8 @@ impl Rebuild {
     /// Ends once all shards have been tried, or no patch arrives any more. The caller holds the shards.
     pub(super) async fn run(self, weights: Rc<Weights>, located: Located) {
         let is_due = |(job, _): &(&Job, _)| weights.cache.get(&job.shard).is_some_and(|it| !it.is_complete());
-        let jobs = Vec::from_iter(self.jobs.iter().zip(&self.bases.residents).filter(is_due));
+        let mut jobs = Vec::from_iter(self.jobs.iter().zip(&self.bases.residents).filter(is_due));
+        jobs.sort_by_key(|(_, base)| !base.is_complete());
         let needed = BTreeSet::from_iter(jobs.iter().flat_map(|(job, _)| &job.patches));
         let all = Vec::from_iter(located.deltas().flat_map(Delta::patches));
         let wanted = (0..).zip(&all).filter(|(_, patch)| needed.contains(patch)).map(|(at, _)| at).collect();
@@ -65,6 +69,8 @@ impl Rebuild {
             let patches = Option::<Vec<_>>::from_iter(job.patches.iter().map(|it| weights.cache.get(it)))?;
             let (shard, base) = (weights.cache.get(&job.shard)?, base.clone());
             load.arrival_of(&patches).await?;
+            // The base's load may have other shards to bring first.
+            arrival(&base, || weights.cache.loaded_bytes_beside(&base)).await?;
             if let Err(error) = spawn_blocking(move || apply(&base, &patches, &shard)).await.ok()? {
                 tracing::warn!(shard = ?job.shard, %error, "cannot rebuild a shard, which is loaded whole");
             }

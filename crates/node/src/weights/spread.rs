@@ -105,12 +105,7 @@ impl Load {
     /// Waits until `some` of its shards are whole. `None` if nothing of the load arrives any more.
     pub(super) async fn arrival_of(&self, some: &[Arc<Resident>]) -> Option<()> {
         for shard in some.iter().rev() {
-            while !shard.is_complete() {
-                let before = self.progress();
-                if timeout(STALL, shard.completion()).await.is_err() && self.progress() == before {
-                    return None;
-                }
-            }
+            arrival(shard, || self.progress().loaded_bytes).await?;
         }
         Some(())
     }
@@ -121,6 +116,17 @@ impl Load {
             total_bytes: self.residents().iter().map(|shard| shard.blob.len).sum(),
         }
     }
+}
+
+/// Waits until `shard` is whole. `None` once `progress` stands still.
+pub(super) async fn arrival(shard: &Resident, progress: impl Fn() -> u64) -> Option<()> {
+    while !shard.is_complete() {
+        let before = progress();
+        if timeout(STALL, shard.completion()).await.is_err() && progress() == before {
+            return None;
+        }
+    }
+    Some(())
 }
 
 impl Drop for Load {

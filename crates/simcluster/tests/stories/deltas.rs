@@ -106,6 +106,30 @@ fn only_changes_travel_to_a_host_that_has_any_earlier_step() {
 }
 
 #[test]
+fn a_step_waits_for_a_base_that_is_still_arriving_unless_that_is_given_up() {
+    async fn with(is_given_up: bool) -> Result<()> {
+        let sim = Sim::start(crate::upcoming::slow(3)).await;
+        publish_up_to(&sim, 1).await?;
+        let (holders, others) = holders(&sim, 1).await?;
+        let before = sent_bytes(&sim, &holders).await?;
+
+        let client = sim.client(others[0]).with_timeout(Duration::from_secs(20));
+        let base = client.open_weights("model", "0", None).await?;
+        let step = client.open_weights("model", "1", None).await?;
+        let base = (!is_given_up).then_some(base);
+
+        assert_step(&step, 1).await?;
+        if let Some(base) = base {
+            assert_step(&base, 0).await?;
+            assert!(sent_bytes(&sim, &holders).await? - before < 3 * SHARD_BYTES);
+        }
+        Ok(())
+    }
+    story(async || with(false).await);
+    story(async || with(true).await);
+}
+
+#[test]
 fn writers_that_hold_nothing_publish_deltas_with_the_digest_of_a_whole_publish() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;

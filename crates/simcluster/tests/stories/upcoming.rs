@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use crate::deltas::{SHARD_BYTES, assert_step, holders, sent_bytes, source};
 
 /// A shard takes a second over a link.
-fn slow(hosts: usize) -> Shape {
+pub(crate) fn slow(hosts: usize) -> Shape {
     Shape { node_args: vec!["--link-rate".into(), "300000".into()], ..Shape::in_memory(hosts) }
 }
 
