@@ -47,9 +47,10 @@ impl Rebuild {
         let job = |&shard: &Blob| {
             let delta = deltas.remove(&shard).filter(|_| complete(shard).is_none())?;
             let forms = || (0..delta.steps.len()).rev().map(|done| (done, delta.after(done)));
-            let (done, base) = forms().find_map(|(done, form)| Some((done, complete(form)?))).or_else(|| {
-                forms().find_map(|(done, form)| Some((done, arriving(form).filter(|_| form != shard)?)))
-            })?;
+            let (done, base) =
+                forms().find_map(|(done, form)| Some((done, complete(form)?))).or_else(|| {
+                    forms().find_map(|(done, form)| Some((done, arriving(form).filter(|_| form != shard)?)))
+                })?;
             Some((Job { shard, patches: delta.patches().skip(done).collect() }, base))
         };
         let (jobs, bases): (Vec<_>, _) = wanted.iter().filter_map(job).unzip();
