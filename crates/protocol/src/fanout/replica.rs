@@ -151,7 +151,9 @@ impl Replica {
     pub fn set_peers(&mut self, now: Time, trackers: Vec<NodeId>, holders: Holders) {
         assert!(trackers.contains(&self.setup.me));
         let followed = self.setup.trackers[self.tracker];
-        self.tracker = trackers.iter().position(|node| node.key == followed.key).unwrap_or(0);
+        let rank = |key| trackers.iter().position(|node| node.key == key).unwrap_or(0);
+        // This node may have risen past the one that it follows, and a search from behind it would find no end.
+        self.tracker = rank(followed.key).min(rank(self.setup.me.key));
         (self.setup.trackers, self.setup.holders) = (trackers, holders);
         self.rewire(now);
     }

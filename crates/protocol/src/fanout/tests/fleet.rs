@@ -318,3 +318,26 @@ fn id(index: usize) -> NodeId {
 fn index(id: NodeId) -> usize {
     id.key.0 as usize
 }
+
+#[test]
+fn a_replica_that_has_risen_past_its_tracker_outlasts_that() {
+    let (me, other, now) = (id(0), id(1), Time::default());
+    let setup = Setup {
+        me,
+        topic: topic(),
+        shape: Shape::best_for(1, 2),
+        link_bytes_per_s: None,
+        trackers: vec![other, me],
+        holders: Vec::new(),
+    };
+    let mut replica = Replica::new(now, setup);
+    replica.want(now, (0..1).into(), (0..1).into());
+
+    replica.set_peers(now, vec![me, other], Vec::new());
+    replica.handle_death(now, other);
+    replica.handle_timeout(replica.poll_timeout().unwrap());
+
+    assert!(
+        matches!(std::iter::from_fn(|| replica.poll_action()).last(), Some(Action::Report(to, _)) if to == me)
+    );
+}
