@@ -1,17 +1,25 @@
 """The processor time of one turn of a long conversation, in its node and in the Python clients of its ranks.
 
 Each rank is a process. It makes the adapters' calls with all keys so far, and stores 16 new blocks.
+With ``--keys list`` it keeps its keys in a list. With ``packed`` it unpickles a `tk.Keys` on the clock, as vLLM's
+workers do. ``--adapter`` adds the code that all adapters have around those calls, and unpickles a list too.
 """
 
 import argparse
 import hashlib
 import multiprocessing
+import pickle
 import statistics
 import time
+from collections.abc import Sequence
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import Any
 
 import tensorkeel as tk
+from tensorkeel.engines.context import Context
+from tensorkeel.engines.layer import Layer
 
 NEW_BLOCKS = 16
 PART_BYTES = 8
@@ -19,22 +27,43 @@ TURNS_AT_HOME = 200
 HOSTS = 6
 
 
-def run_rank(orders: Connection, sockets: list[Path], rank: int, ranks: int, by_keys: bool) -> None:
+def with_client(cache: tk.Cache, name: str | None, keys: Sequence[bytes], parts: list[bytes]) -> int:
+    """Takes a turn whose last keys are those of ``parts``, and returns how many blocks it has found."""
+    turn, before = cache.turn(name) if name else None, len(keys) - len(parts)
+    found = sum(map(len, (turn or cache).stream(keys).batches()))
+    if turn:
+        turn.append(keys[before:], parts, at=before)
+    else:
+        cache.put(keys[before:], parts, after=keys[before - 1] if before else None)
+    return found
+
+
+def with_adapter(layer: Layer, name: str | None, keys: Sequence[bytes], parts: list[bytes]) -> int:
+    """As `with_client`."""
+    context, before = Context(layer, "bench", PART_BYTES, name), len(keys) - len(parts)
+    batches = list(context.stream(keys))
+    assert context.save(before, keys[before:], parts)
+    return sum(len(batch.blocks) for batch in batches)
+
+
+def run_rank(orders: Connection, sockets: list[Path], rank: int, args: argparse.Namespace, by_keys: bool) -> None:
     """For each host and length that it is sent, it takes a turn and answers with its processor time."""
-    clients = map(tk.connect, sockets)
-    caches = [it.cache("bench", rank=rank, ranks=ranks, engine="bench", any_ranks=True) for it in clients]
+    part: dict[str, Any] = {"rank": rank, "ranks": args.ranks, "engine": "bench"}
+    if args.adapter:
+        hosts = [partial(with_adapter, Layer(socket, 30, **part)) for socket in sockets]
+    else:
+        hosts = [partial(with_client, tk.connect(it).cache("bench", any_ranks=True, **part)) for it in sockets]
     keys: list[bytes] = []
+    packed = tk.Keys() if args.keys == "packed" else None
     for host, length in iter(orders.recv, None):
-        cache, before = caches[host], len(keys)
+        before = len(keys)
         keys += [hashlib.sha256(b"%d" % position).digest() for position in range(before, length)]
         parts = [bytes([rank]) * PART_BYTES] * (length - before)
+        if packed is not None:
+            packed += keys[before:]
+        sent = pickle.dumps(packed or keys) if packed or args.adapter else None
         start = time.process_time()
-        turn = None if by_keys else cache.turn("agent")
-        found = sum(map(len, (turn or cache).stream(keys).batches()))
-        if turn:
-            turn.append(keys[before:], parts, at=before)
-        else:
-            cache.put(keys[before:], parts, after=keys[before - 1] if before else None)
+        found = hosts[host](None if by_keys else "agent", pickle.loads(sent) if sent else keys, parts)
         assert found == before, f"it has found {found} of {before} blocks"
         orders.send(time.process_time() - start)
 
@@ -44,14 +73,15 @@ def node_seconds(cluster: tk.LocalCluster, host: int) -> float:
     return time.clock_gettime(~cluster.pid(host) << 3 | 2)
 
 
-def measure(blocks: int, ranks: int, by_keys: bool) -> None:
+def measure(args: argparse.Namespace, by_keys: bool) -> None:
+    blocks, ranks = args.blocks, args.ranks
     spawning = multiprocessing.get_context("spawn")
     with tk.LocalCluster(hosts=HOSTS, memory="256MiB", metadata_members=1) as cluster:
         sockets, pipes = [cluster.socket(host) for host in range(HOSTS)], []
         for rank in range(ranks):
             ours, theirs = spawning.Pipe()
             spawning.Process(
-                target=run_rank, args=(theirs, sockets, rank, ranks, by_keys), daemon=True
+                target=run_rank, args=(theirs, sockets, rank, args, by_keys), daemon=True
             ).start()
             theirs.close()
             pipes.append(ours)
@@ -80,9 +110,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--blocks", type=int, default=62_500)
     parser.add_argument("--ranks", type=int, default=8)
+    parser.add_argument("--keys", choices=("list", "packed"), default="list")
+    parser.add_argument("--adapter", action="store_true")
     args = parser.parse_args()
     for by_keys in False, True:
-        measure(args.blocks, args.ranks, by_keys)
+        measure(args, by_keys)
 
 
 if __name__ == "__main__":

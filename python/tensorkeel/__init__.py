@@ -11,7 +11,7 @@ same calls for ``asyncio``.
 """
 
 from tensorkeel import policy
-from tensorkeel._native import Arena, Block, __version__
+from tensorkeel._native import Arena, Block, Keys, __version__
 from tensorkeel.blocks import Blocks
 from tensorkeel.cache import Cache
 from tensorkeel.client import Client, connect
@@ -46,6 +46,7 @@ __all__ = [
     "Error",
     "FetchLimit",
     "Full",
+    "Keys",
     "LocalCluster",
     "Miss",
     "Moved",

@@ -1,6 +1,6 @@
 """What a resolve returns."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Self, overload
 
 from tensorkeel import _native
@@ -38,6 +38,14 @@ class Blocks(Sequence[Block]):
     def stale(self) -> bool:
         """Whether the directory could not confirm these blocks to be current."""
         return self._pin.stale
+
+    def count_with(self, keys: Iterable[bytes]) -> int:
+        """How many of the first blocks have these keys. It makes no object for any."""
+        return self._pin.count_with(keys)
+
+    def count_of_size(self, size: int) -> int:
+        """How many of the first blocks have so many bytes. It makes no object for any."""
+        return self._pin.count_of_size(size)
 
     def release(self) -> None:
         """Lets go of the pin, as the end of a ``with`` block does."""

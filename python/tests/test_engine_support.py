@@ -17,6 +17,7 @@ from support import KIB, MIB, TIMEOUT_S, fresh, until
 from tensorkeel.engines import identity, tenants
 from tensorkeel.engines.checkout import checkout, open_weights
 from tensorkeel.engines.context import Context
+from tensorkeel.engines.joined import Joined
 from tensorkeel.engines.layer import Layer
 
 
@@ -293,3 +294,24 @@ def test_a_salt_that_fails_to_name_a_tenant_is_not_taken_for_none(caplog: pytest
     )
     assert "cache_salt" in caplog.text
     assert "hidden" not in caplog.text
+
+
+def test_a_context_ends_at_a_block_of_another_size_or_key(shared_cluster: tk.LocalCluster, namespace: str) -> None:
+    keys, buffers = fresh(4)
+    shared_cluster.connect(0).cache(namespace).open("chat").append(keys, [*buffers[:2], b"short", buffers[3]])
+    with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:
+        for writes in (False, True):
+            context = Context(layer, namespace, 4 * KIB, "chat", writes=writes)
+            assert [block.data for block in context.find(tk.Keys(keys))] == buffers[:2]
+            assert [block.data for block in context.find([keys[0], b"other", keys[2]])] == buffers[:1]
+
+
+def test_joined_answers_are_indexed_as_one_list(shared_cluster: tk.LocalCluster, namespace: str) -> None:
+    (keys, buffers), cache = fresh(7), shared_cluster.connect(0).cache(namespace)
+    cache.put(keys, buffers)
+    joined = Joined([(cache.resolve(keys), range(3)), (cache.resolve(keys), range(0))])
+    joined.extend(Joined([(cache.resolve(keys[2:]), range(1, 5))]))
+
+    assert [block.key for block in joined] == [joined[at - 7].key for at in range(7)] == keys
+    for part in (slice(start, stop, step) for start in range(9) for stop in range(9) for step in (1, -2)):
+        assert [block.key for block in joined[part]] == keys[part]

@@ -1,6 +1,8 @@
 """Blocks by their keys alone."""
 
 import ctypes
+import pickle
+from itertools import product
 
 import pytest
 import tensorkeel as tk
@@ -63,3 +65,18 @@ def test_a_call_takes_262144_keys_or_16_mib_of_them(lone_node: tk.LocalCluster) 
         cache.resolve(long)
     with pytest.raises(ValueError, match="bytes of keys"):
         cache.put(long, long)
+
+
+def test_packed_keys_behave_as_their_list_does():
+    listed = [bytes([size]) * size for size in (1, 32, 255, 32, 7)]
+    keys = pickle.loads(pickle.dumps(tk.Keys(listed[:2]) + listed[2:]))
+    assert keys == tk.Keys(iter(listed)) != tk.Keys()
+    assert [keys[at] for at in range(-5, 5)] == 2 * listed
+    assert (keys.index(listed[2]), keys.count(listed[1]), listed[4] in keys) == (2, 2, True)
+    for start, stop, step in product((None, -9, -2, 0, 3, 9), (None, -1, 2, 9), (None, 2, -1)):
+        assert list(keys[start:stop:step]) == listed[start:stop:step]
+    for at in (-6, 5):
+        with pytest.raises(IndexError):
+            keys[at]
+    with pytest.raises(ValueError, match="1 to 256"):
+        tk.Keys([b""])

@@ -190,6 +190,20 @@ impl Blocks {
         })
     }
 
+    /// How many of the first blocks have so many `bytes` of [data](Block::data).
+    pub fn count_of_size(&self, bytes: usize) -> u32 {
+        let (Pinned { connection, view, part, .. }, mut count, mut fitting) = (&*self.0, 0, None);
+        for &span in &view.spans {
+            for piece in connection.mapping.span(span).expect(PINNED).pieces() {
+                if fitting != Some(piece.len) && part.within(piece.len as usize).len() != bytes {
+                    return count;
+                }
+                (count, fitting) = (count + 1, Some(piece.len));
+            }
+        }
+        count
+    }
+
     /// How many of the first blocks have these `keys`.
     #[inline]
     pub(crate) fn count_with<K>(

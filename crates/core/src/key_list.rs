@@ -69,6 +69,18 @@ impl KeyList {
         Self { lens: self.lens.slice(range), bytes }
     }
 
+    /// A copy of these keys and then the `later` ones.
+    #[must_use]
+    pub fn followed_by(&self, later: &Self) -> Self {
+        let [lens, bytes] = [0, 1].map(|at| [self.parts()[at], later.parts()[at]].concat().into());
+        Self { lens, bytes }
+    }
+
+    /// The two strings of which `try_from` makes it again.
+    pub fn parts(&self) -> [&[u8]; 2] {
+        [&self.lens, &self.bytes]
+    }
+
     /// For each whole run, a digest of all keys up to its end. `before` is that of the runs before this list, if any.
     pub fn run_digests(&self, before: Option<Digest>) -> impl Iterator<Item = Digest> {
         let (mut digest, mut rest) = (before.unwrap_or(Digest([0; _])), &self.bytes[..]);

@@ -12,6 +12,7 @@ use tensorkeel_client::DEFAULT_TIMEOUT;
 use tensorkeel_core::{Digest, Key, KeyList, KeyListBuilder, Version};
 
 use crate::errors::OrRaise;
+use crate::keys::Keys;
 use crate::process::release;
 
 /// Seconds, or `None` for the default.
@@ -85,6 +86,9 @@ pub(crate) fn new_blocks(
 }
 
 pub(crate) fn keys(list: &Bound<'_, PyAny>) -> PyResult<KeyList> {
+    if let Ok(keys) = list.cast::<Keys>() {
+        return Ok(keys.get().0.clone());
+    }
     // A context has tens of thousands of keys, and going through an iterator would take most of its turn.
     let Ok(list) = list.cast_exact::<PyList>() else { return each(list, "keys", key).map(KeyList::from) };
     let mut keys = KeyListBuilder::with_capacity(list.len());

@@ -37,17 +37,29 @@ impl Pin {
             (blocks.len(), blocks.missed(), blocks.arriving(), blocks.shed(), blocks.stale());
         Ok(Self { blocks: Local::new(Mutex::new(Some(blocks))), len, missed, arriving, shed, stale })
     }
+
+    fn blocks(&self) -> PyResult<Blocks> {
+        let blocks = self.blocks.get()?.lock().clone();
+        blocks.ok_or_else(|| PyValueError::new_err("these blocks have been released"))
+    }
 }
 
 #[pymethods]
 impl Pin {
     fn block(&self, position: u32) -> PyResult<Block> {
-        let blocks = self.blocks.get()?.lock().clone();
-        let blocks = blocks.ok_or_else(|| PyValueError::new_err("these blocks have been released"))?;
+        let blocks = self.blocks()?;
         if position >= self.len {
             return Err(PyIndexError::new_err("block index out of range"));
         }
         Ok(Block { blocks: Local::new(blocks), position })
+    }
+
+    fn count_with(&self, keys: &Bound<'_, PyAny>) -> PyResult<u32> {
+        Ok(tensorkeel_client::Prompt::matching(&crate::arguments::keys(keys)?, &self.blocks()?))
+    }
+
+    fn count_of_size(&self, bytes: usize) -> PyResult<u32> {
+        Ok(self.blocks()?.count_of_size(bytes))
     }
 
     fn release(&self) {

@@ -12,6 +12,7 @@ mod client;
 mod cluster;
 mod dlpack;
 mod errors;
+mod keys;
 mod memory;
 mod models;
 mod operator;
@@ -39,6 +40,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<client::Cache>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<cluster::Cluster>()?;
+    module.add_class::<keys::Keys>()?;
     module.add_class::<memory::Memory>()?;
     module.add_class::<session::Session>()?;
     module.add_class::<stream::Stream>()?;

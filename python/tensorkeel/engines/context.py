@@ -2,18 +2,18 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
-from itertools import islice
 from typing import NamedTuple
 
 import tensorkeel as tk
 from tensorkeel._types import Buffer
+from tensorkeel.engines.joined import Joined
 from tensorkeel.engines.layer import Layer
 
 
 class Batch(NamedTuple):
     """Blocks that continue a prefix, local and pinned. No fault can take them away again."""
 
-    blocks: list[tk.Block]
+    blocks: Joined
     is_last: bool
     """False if more may be on their way."""
 
@@ -41,7 +41,9 @@ class Context:
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
         self._name, self._writes = session, writes
         self._turn: tk.Turn | None = None
-        self._keys: list[bytes] = []
+        self._keys = tk.Keys()
+        self._saved_keys: list[bytes] = []
+        """They follow the others."""
         self._is_shed = False
 
     @property
@@ -51,21 +53,30 @@ class Context:
 
     def find(self, keys: Sequence[bytes]) -> list[tk.Block]:
         """The longest prefix of ``keys``, all at once."""
-        return [block for batch in self.stream(keys) for block in batch.blocks]
+        return list(self.gather(keys))
+
+    def gather(self, keys: Sequence[bytes]) -> Joined:
+        """The same, for a caller that will look at few of its blocks."""
+        found = Joined()
+        for batch in self.stream(keys):
+            found.extend(batch.blocks)
+        return found
 
     def stream(self, keys: Sequence[bytes]) -> Iterator[Batch]:
         """The longest prefix of ``keys``, as it arrives. A fault ends it. Save only after its end."""
-        self._keys, self.stored, self._is_shed = list(keys), 0, False
+        self._keys, self.stored, self._is_shed = tk.Keys(keys), 0, False
+        self._saved_keys = []
         if self._name is not None and self._writes:
             self._turn = self._layer.attempt(self._namespace, self._open)
         elif self._name is not None:
-            yield self._continue(self._layer.attempt(self._namespace, self._read) or (), is_last=False)
+            listed = self._layer.attempt(self._namespace, self._read)
+            yield Batch(self._take(listed, listed.count_with(self._keys)) if listed else Joined(), False)
         batches = iter(self._layer.attempt(self._namespace, self._begin) or ())
         while (blocks := self._layer.attempt(self._namespace, lambda _: next(batches, None))) is not None:
             if blocks.shed:
                 self._layer.note_shed()
                 self._is_shed = self._turn is None
-            batch = self._continue(blocks, is_last=not blocks.arriving)
+            batch = Batch(self._take(blocks, len(blocks)), is_last=not blocks.arriving)
             yield batch
             if batch.is_last or len(batch.blocks) < len(blocks):
                 return
@@ -100,11 +111,11 @@ class Context:
 
     def save(self, position: int, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> bool:
         """Stores the blocks from ``position`` on. Whatever followed there in the session is dropped."""
-        turn, timeout = self._turn, self._layer.timeout
+        turn, timeout, saved = self._turn, self._layer.timeout, max(0, position - len(self._keys))
 
         def store(cache: tk.Cache) -> list[bytes]:
             if turn is None:
-                after = self._keys[position - 1] if position else None
+                after = self._saved_keys[saved - 1] if saved else self._keys[position - 1] if position else None
                 return cache.put(keys, buffers, after=after, timeout=timeout)
             return turn.append(keys, buffers, at=position, timeout=timeout)
 
@@ -113,8 +124,8 @@ class Context:
         versions = self._layer.write(self._namespace, store, to_session=turn is not None)
         if versions is None or len(versions) < len(keys):
             return False
-        self._keys[position:] = keys
-        self.stored = len(self._keys)
+        self._keys, self._saved_keys[saved:] = self._keys[:position], keys
+        self.stored = position + len(keys)
         return True
 
     def save_checkpoint(
@@ -151,11 +162,11 @@ class Context:
                 return True
         return False
 
-    def _ways_to(self, position: int, keys: list[bytes], may_be_state: bool) -> Iterator[list[bytes]]:
+    def _ways_to(self, position: int, keys: list[bytes], may_be_state: bool) -> Iterator[Sequence[bytes]]:
         """A session's state is found only at its position. What was put is found by its own keys."""
         yield keys
         if may_be_state:
-            yield self._keys[:position] + keys
+            yield (self._keys + self._saved_keys)[:position] + keys
 
     def _begin(self, cache: tk.Cache) -> Iterable[tk.Blocks]:
         keys, timeout = self._keys[self.stored :], self._layer.timeout
@@ -168,21 +179,17 @@ class Context:
             self._name = None
             return None
 
-    def _read(self, cache: tk.Cache) -> Iterable[tk.Block]:
+    def _read(self, cache: tk.Cache) -> tk.Blocks | None:
         try:
             return cache.read(str(self._name), timeout=self._layer.timeout)
         except tk.Miss:
-            return ()
+            return None
         except ValueError:
             self._name = None
-            return ()
+            return None
 
-    def _continue(self, blocks: Iterable[tk.Block], is_last: bool) -> Batch:
-        """Those of ``blocks`` that are what was asked for next."""
-        found = []
-        for block in islice(blocks, len(self._keys) - self.stored):
-            if block.key != self._keys[self.stored] or len(block.data) != self._block_bytes:
-                break
-            found.append(block)
-            self.stored += 1
-        return Batch(found, is_last)
+    def _take(self, blocks: tk.Blocks, most: int) -> Joined:
+        """The first of ``blocks``, as far as they have the engine's size."""
+        count = min(most, blocks.count_of_size(self._block_bytes))
+        self.stored += count
+        return Joined([(blocks, range(count))])

@@ -1,7 +1,7 @@
 """Brings to this host, and pins, the longest prefix from which a request can resume."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from threading import Event
 from typing import NamedTuple
@@ -10,6 +10,7 @@ import tensorkeel as tk
 from tensorkeel.engines import tenants
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
+from tensorkeel.engines.joined import Joined
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find
@@ -51,7 +52,7 @@ class Finder:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
         # Opening a session would fence off the engine that is still writing it, so that comes second.
         if order.handed_over:
-            prefix.extend(max(self._await_prefill(order, ended), context.find(order.keys), key=len))
+            prefix.extend(max(self._await_prefill(order, ended), context.gather(order.keys), key=len))
         else:
             may_offer, start = not order.pinned_only, time.monotonic()
             batches = context.stream(order.keys)
@@ -85,13 +86,13 @@ class Finder:
         blocks, _ = nearest(most, timeout, has_checkpoint)
         return Offer(blocks, expected, is_pinned=False) if blocks > held else None
 
-    def _await_prefill(self, order: Find, ended: Event) -> list[tk.Block]:
+    def _await_prefill(self, order: Find, ended: Event) -> Joined:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""
         reader, keys = self.context(order, writes=False), order.keys[: order.usable]
-        blocks: list[tk.Block] = []
+        blocks = Joined()
         deadline = time.monotonic() + self._layer.timeout
         while keys and self._layer.arena is not None:
-            if len(found := reader.find(keys)) > len(blocks):
+            if len(found := reader.gather(keys)) > len(blocks):
                 blocks, deadline = found, time.monotonic() + self._layer.timeout
             if len(blocks) == len(keys) and self._checkpoint(reader, keys, len(keys), len(keys)) is not None:
                 break
@@ -100,7 +101,7 @@ class Finder:
         return blocks
 
     def _checkpoint(
-        self, context: Context, keys: list[bytes], most: int, blocks: int
+        self, context: Context, keys: Sequence[bytes], most: int, blocks: int
     ) -> dict[int, list[tk.Block]] | None:
         """A session's state follows all its blocks, so it can only be after the ``most`` that were found."""
         if not (wanted := self._groups.checkpoint_keys(keys, blocks)):

@@ -5,7 +5,7 @@ attention its last state. Those pages, at one boundary between blocks, are a *ch
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any, NoReturn, Self, TypeVar
@@ -63,7 +63,7 @@ class Groups:
         """For each group, the positions of its pages in the checkpoint after so many blocks."""
         return {group: range(max(0, blocks - pages), blocks) for group, pages in self.reach.items()}
 
-    def checkpoint_keys(self, keys: list[bytes], blocks: int) -> list[bytes]:
+    def checkpoint_keys(self, keys: Sequence[bytes], blocks: int) -> list[bytes]:
         """Their keys, group after group. Each checkpoint has its own, so that it is found from its first."""
         return [
             b"%s/%d/%d" % (keys[blocks - 1], group, position)

@@ -3,6 +3,7 @@
 A *ticket* names one stay of a request on the engine. A request that is preempted comes back with a new one.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, Self
 
@@ -20,7 +21,7 @@ class Find(NamedTuple):
 
     ticket: int
     session: str | None
-    keys: list[bytes]
+    keys: Sequence[bytes]
     usable: int
     """How many blocks the request could load at most."""
     handed_over: bool

@@ -4,21 +4,22 @@ from collections.abc import Iterator
 from threading import Condition
 
 import tensorkeel as tk
+from tensorkeel.engines.joined import Joined
 
 
 class Prefix:
     """Blocks of full attention from the start, and for a hybrid the checkpoint after them, by group."""
 
     def __init__(self) -> None:
-        self.blocks: list[tk.Block] = []
+        self.blocks = Joined()
         self.checkpoint: dict[int, list[tk.Block]] | None = None
         self._has_ended = False
         self._changed = Condition()
 
-    def extend(self, blocks: list[tk.Block]) -> None:
+    def extend(self, blocks: Joined) -> None:
         """These have arrived."""
         with self._changed:
-            self.blocks += blocks
+            self.blocks.extend(blocks)
             self._changed.notify_all()
 
     def end(self) -> None:

@@ -12,6 +12,7 @@ from itertools import count
 from typing import Any
 from weakref import WeakSet
 
+import tensorkeel as tk
 from tensorkeel.engines import tenants
 from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.groups import Groups
@@ -224,7 +225,7 @@ class Scheduler:
         self._stays[request.request_id] = self._waiting[stay.ticket] = stay
         # The last token is always computed, for its logits.
         usable = (request.num_tokens - 1) // self._block_tokens
-        session, keys = request.session_id or None, list(request.block_hashes)
+        session, keys = request.session_id or None, tk.Keys(request.block_hashes)
         lora = request.lora_request and loras.name_of(request.lora_request)
         has_media = bool(request.mm_features)
         tenant = tenants.in_salt(request.cache_salt)

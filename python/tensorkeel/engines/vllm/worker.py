@@ -151,7 +151,7 @@ class Worker:
                 lora = loras.loaded.get(find.lora)
                 stay.lora, stay.key_prefix = lora, (lora and lora.key_prefix()) or b""
                 is_shared &= bool(stay.key_prefix)
-                find = find._replace(keys=stay.keys(find.keys))
+                find = find._replace(keys=stay.keys(list(find.keys)))
             stay.is_shared = is_shared
             for offer in stay.finder.find(stay.context, find, prefix, stay.ended) if stay.is_shared else ():
                 answer(offer)
