@@ -4,10 +4,12 @@ import hashlib
 import sys
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from threading import Event
 
 import torch
+from tensorkeel.engines.vllm import scheduler
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 
 
@@ -154,3 +156,29 @@ class Forgetful(TensorkeelConnector):
 
         if self._vllm_config.parallel_config.rank == 1:
             self._worker._save = save_but_the_first
+
+
+class Counted(TensorkeelConnector):
+    """Logs how often vLLM had to pass over each request. A busy machine does not exhaust its patience."""
+
+    def bind_kv_cache_manager(self, kv_cache_manager):
+        scheduler.PATIENCE_S = self._kv_transfer_config.kv_connector_extra_config.get("patience", 60)
+        self._passed_over = Counter()
+        super().bind_kv_cache_manager(kv_cache_manager)
+
+    def get_num_new_matched_tokens(self, request, num_computed_tokens):
+        answer = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if answer[0] is None:
+            self._passed_over[request.request_id] += 1
+        else:
+            sys.stderr.write(f"a lookup took {self._passed_over[request.request_id]} steps\n")
+        return answer
+
+
+class CountedAfar(Counted):
+    """Its second rank's socket is not on the scheduler's host."""
+
+    def get_handshake_metadata(self):
+        greeting = super().get_handshake_metadata()
+        greeting.line += "-elsewhere" * self._vllm_config.parallel_config.rank
+        return greeting

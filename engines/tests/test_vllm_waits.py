@@ -59,7 +59,7 @@ def test_requests_that_wait_for_a_prefiller_leave_room_for_others():
 
     _, finds = step(connect(), [*crowd, request("ordinary")])
 
-    assert [find.keys for find in finds if not find.handed_over] == [[b"ordinary"]]
+    assert [list(find.keys) for find in finds if not find.handed_over] == [[b"ordinary"]]
     assert any(find.handed_over for find in finds)
 
 

@@ -24,6 +24,7 @@ from tensorkeel.engines.provenance import FIRST
 from tensorkeel.engines.vllm import embeddings, layout, loras, metrics, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
+from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
 from tensorkeel.engines.vllm.scheduler import NAMESPACE_PARAM, Scheduler
 from tensorkeel.engines.vllm.updates import RankWeights, Standing
@@ -108,6 +109,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
         self._greet([metadata[rank] for rank in sorted(metadata)])
+        addresses = [it.line for it in metadata.values() if isinstance(it, Greeting)]
+        if len(addresses) == self._vllm_config.parallel_config.world_size:
+            self._scheduler.lines = Lines.to(addresses)
 
     def _greet(self, greetings: list[Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
@@ -274,7 +278,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._worker = Worker(
             layer, namespace, self._groups, pages, writes, lambda: layout.processor(config) == processor
         )
-        self._greeting = Greeting(namespace if weights else None)
+        self._greeting = Greeting(namespace if weights else None, self._worker.line.address)
 
     def name_weights(self) -> str | None:
         """What this rank has now: `FIRST`, their identity, or `None` if they are unknown."""

@@ -69,6 +69,8 @@ class Orders(KVConnectorMetadata):
     saves: list[Save] = field(default_factory=list)
     ended: list[int] = field(default_factory=list)
     """Tickets of which nothing more will be heard."""
+    finds_sent_ahead: int = 0
+    """How many have gone by `lines` so far."""
 
 
 class Found(NamedTuple):
@@ -96,6 +98,8 @@ class Greeting(KVConnectorHandshakeMetadata):
 
     namespace: str | None
     """`None` if it cannot tell which weights it has."""
+    line: str | None = field(default=None, compare=False)
+    """The address of its `lines.Line`."""
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""The scheduler's half of the connector. It decides, and does no I/O.
+"""The scheduler's half of the connector. It decides, and never calls the layer.
 
 vLLM is promised the blocks that every worker holds or is receiving. If some do not arrive, the load fails,
 and vLLM asks again. It is then promised only what is pinned. Loads are asynchronous, so a request never runs
@@ -16,6 +16,7 @@ import tensorkeel as tk
 from tensorkeel.engines import tenants
 from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.groups import Groups
+from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
 from tensorkeel.engines.vllm.rounds import Rounds
 
@@ -25,6 +26,8 @@ MAX_WAITING_WITH_PINS = 16
 _MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
 # So do requests that wait for a prefiller, which may be dead.
 _MAX_HANDED_OVER = MAX_WAITING_WITH_PINS // 2
+# How long a step may be held up, in all, for the finds that have begun since the last. Most take under half of it.
+PATIENCE_S = 0.004
 # Among the `kv_transfer_params` that a prefiller answers with.
 NAMESPACE_PARAM = "tensorkeel_namespace"
 
@@ -58,6 +61,10 @@ class Scheduler:
     def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool, timeout: float) -> None:
         self.namespace_digest: str | None = None
         """Equal among engines that share blocks. It is known once the workers have started."""
+        self.lines: Lines | None = None
+        self._patience = PATIENCE_S
+        self._awaited: set[int] = set()
+        """The tickets whose answers the coming step waits for."""
         self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
         self._workers, self._saves, self._timeout = workers, saves, timeout
         self._tickets, self._save_numbers = count(), count()
@@ -81,6 +88,8 @@ class Scheduler:
         """The request has arrived. Its blocks are fetched while it waits for its turn."""
         if self._may_share(request):
             self._queued[request.request_id] = request
+            if self.lines:
+                self._find_ahead()
 
     def loadable_tokens(self, request: Any, computed_tokens: int) -> int | None:
         """How many tokens after ``computed_tokens`` can be loaded, or `None` if that is not known yet."""
@@ -88,12 +97,15 @@ class Scheduler:
             return 0
         stay = self._stays.get(request.request_id)
         if stay is None or stay.preemptions != request.num_preemptions:
-            return self._begin_in_time(request)
+            tokens, earlier = self._begin_in_time(request), stay
+            if (stay := self._stays.get(request.request_id)) is None or stay is earlier:
+                return tokens
         if stay.ticket not in self._waiting:
             # It is back because its load failed.
             if all(answer.is_pinned for answer in stay.answers):
                 return 0
             return self._begin_in_time(request, pinned_only=True)
+        self._await_answers(stay)
         if len(stay.answers) < self._workers:
             return None
         stay.saved = min(answer.stored for answer in stay.answers)
@@ -137,9 +149,13 @@ class Scheduler:
             if stay := self._stays.get(request_id):
                 stay.has_run = True
                 self._save(stay, stay.request.num_computed_tokens + tokens)
-        while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
-            request = next(iter(self._queued.values()))
-            self._begin(request, self._is_handed_over(request))
+        self._find_ahead()
+        self._patience, self._awaited = PATIENCE_S, set()
+        if self.lines:
+            self._orders.finds_sent_ahead = self.lines.sent
+            # Nobody asks for the answers about requests that have ended.
+            if self._orders.ended:
+                self.hear(Reports(self.lines.answers(0)))
         orders, self._orders = self._orders, Orders()
         return orders
 
@@ -205,6 +221,19 @@ class Scheduler:
         is_agreed = len({answer.can_save for answer in stay.answers}) <= 1
         return self._saves and is_agreed and self._rounds.may_save(self.holds_pages)
 
+    def _find_ahead(self) -> None:
+        while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
+            request = next(iter(self._queued.values()))
+            self._begin(request, self._is_handed_over(request))
+
+    def _await_answers(self, stay: _Stay) -> None:
+        while self.lines and len(stay.answers) < self._workers:
+            patience, began = self._patience if stay.ticket in self._awaited else 0, time.monotonic()
+            self.hear(Reports(self.lines.answers(patience)))
+            if not patience:
+                return
+            self._patience = max(0, patience - (time.monotonic() - began))
+
     def _begin_in_time(self, request: Any, pinned_only: bool = False) -> int | None:
         """`None` while the request is to wait, and 0 once it has waited too long for its find to begin."""
         now = time.monotonic()
@@ -229,9 +258,15 @@ class Scheduler:
         lora = request.lora_request and loras.name_of(request.lora_request)
         has_media = bool(request.mm_features)
         tenant = tenants.in_salt(request.cache_salt)
-        self._orders.finds.append(
-            Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora, tenant)
-        )
+        find = Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora, tenant)
+        # Opening a session would fence off its saves, so it must not overtake those.
+        is_saving = session and any(it.stay.request.session_id == session for it in self._saving.values())
+        if self.lines is None or is_saving:
+            self._orders.finds.append(find)
+            return
+        self.lines.send(find)
+        if not handed_over:
+            self._awaited.add(stay.ticket)
 
     def _end(self, request_id: str) -> None:
         self._queued.pop(request_id, None)

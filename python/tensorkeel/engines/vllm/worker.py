@@ -16,6 +16,7 @@ from tensorkeel.engines.pages import Pages
 from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.finder import Finder, Offer
 from tensorkeel.engines.vllm.groups import Groups
+from tensorkeel.engines.vllm.lines import Answer, Line
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, Saved
 from tensorkeel.engines.vllm.prefix import Prefix
 from tensorkeel.engines.vllm.scheduler import MAX_WAITING_WITH_PINS
@@ -73,6 +74,7 @@ class Worker:
         self._loaded: SimpleQueue[tuple[Load, bool]] = SimpleQueue()
         self._saved: SimpleQueue[Saved] = SimpleQueue()
         pages.follow(lambda: layer.arena)
+        self.line = Line(self._begin)
 
     def move_to(self, namespace: str) -> None:
         """Has later finds use ``namespace``. Each stay keeps the one in which it began."""
@@ -80,12 +82,9 @@ class Worker:
 
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
+        self.line.catch_up(orders.finds_sent_ahead)
         for find in orders.finds:
-            stay = _Stay(self._finder, self._finder.context(find, self._writes))
-            # Nothing of an adapter may be saved before its digest is known.
-            stay.is_shared = not find.lora
-            self._stays[find.ticket] = stay
-            self._finders.submit(self._find, stay, find, stay.held).add_done_callback(_log_failure)
+            self._begin(find, self._found.put)
         for load in orders.loads:
             stay = self._stays[load.ticket]
             held, stay.held = stay.held, Prefix()
@@ -96,6 +95,7 @@ class Worker:
 
     def finish(self, orders: Orders) -> None:
         """Starts saves. The step's computation has been queued on the device."""
+        self.line.catch_up(orders.finds_sent_ahead)
         for save in orders.saves:
             stay = self._stays[save.ticket]
             # This step may have loaded the adapter again.
@@ -131,17 +131,25 @@ class Worker:
 
     def close(self) -> None:
         """Lets the saves that were ordered finish."""
-        for stay in self._stays.values():
+        self.line.close()
+        for stay in list(self._stays.values()):
             stay.ended.set()
         for pool in (self._finders, self._loader, *self._lanes):
             pool.shutdown()
         self._pages.close()
         self._layer.close()
 
-    def _find(self, stay: _Stay, find: Find, prefix: Prefix) -> None:
+    def _begin(self, find: Find, tell: Answer) -> None:
+        finder = self._finder
+        # Nothing of an adapter may be saved before its digest is known.
+        stay = _Stay(finder, finder.context(find, self._writes), is_shared=not find.lora)
+        self._stays[find.ticket] = stay
+        self._finders.submit(self._find, stay, find, stay.held, tell).add_done_callback(_log_failure)
+
+    def _find(self, stay: _Stay, find: Find, prefix: Prefix, tell: Answer) -> None:
         def answer(offer: Offer) -> None:
             can_save = stay.is_shared and (stay.context.accepts(0) or not self._writes)
-            self._found.put(Found(find.ticket, offer.blocks, offer.stored, can_save, offer.is_pinned))
+            tell(Found(find.ticket, offer.blocks, offer.stored, can_save, offer.is_pinned))
 
         offer = None
         try:
