@@ -1,8 +1,8 @@
 """The processor time of one turn of a long conversation, in its node and in the Python clients of its ranks.
 
 Each rank is a process. It makes the adapters' calls with all keys so far, and stores 16 new blocks.
-With ``--keys list`` it keeps its keys in a list. With ``packed`` it unpickles a `tk.Keys` on the clock, as vLLM's
-workers do. ``--adapter`` adds the code that all adapters have around those calls, and unpickles a list too.
+With ``--keys packed`` it unpickles a `tk.Keys` on the clock, as vLLM's workers do, and keeps no list.
+``--adapter`` adds the code that all adapters have around those calls, and unpickles a list too.
 """
 
 import argparse
@@ -46,13 +46,17 @@ def with_adapter(layer: Layer, name: str | None, keys: Sequence[bytes], parts: l
     return sum(len(batch.blocks) for batch in batches)
 
 
-def run_rank(orders: Connection, sockets: list[Path], rank: int, args: argparse.Namespace, by_keys: bool) -> None:
+def run_rank(
+    orders: Connection, sockets: list[Path], rank: int, args: argparse.Namespace, by_keys: bool
+) -> None:
     """For each host and length that it is sent, it takes a turn and answers with its processor time."""
     part: dict[str, Any] = {"rank": rank, "ranks": args.ranks, "engine": "bench"}
     if args.adapter:
         hosts = [partial(with_adapter, Layer(socket, 30, **part)) for socket in sockets]
     else:
-        hosts = [partial(with_client, tk.connect(it).cache("bench", any_ranks=True, **part)) for it in sockets]
+        hosts = [
+            partial(with_client, tk.connect(it).cache("bench", any_ranks=True, **part)) for it in sockets
+        ]
     keys: list[bytes] = []
     packed = tk.Keys() if args.keys == "packed" else None
     for host, length in iter(orders.recv, None):

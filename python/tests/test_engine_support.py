@@ -296,7 +296,9 @@ def test_a_salt_that_fails_to_name_a_tenant_is_not_taken_for_none(caplog: pytest
     assert "hidden" not in caplog.text
 
 
-def test_a_context_ends_at_a_block_of_another_size_or_key(shared_cluster: tk.LocalCluster, namespace: str) -> None:
+def test_a_context_ends_at_a_block_of_another_size_or_key(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
     keys, buffers = fresh(4)
     shared_cluster.connect(0).cache(namespace).open("chat").append(keys, [*buffers[:2], b"short", buffers[3]])
     with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:

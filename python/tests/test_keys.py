@@ -67,7 +67,7 @@ def test_a_call_takes_262144_keys_or_16_mib_of_them(lone_node: tk.LocalCluster) 
         cache.put(long, long)
 
 
-def test_packed_keys_behave_as_their_list_does():
+def test_packed_keys_behave_as_their_list_does() -> None:
     listed = [bytes([size]) * size for size in (1, 32, 255, 32, 7)]
     keys = pickle.loads(pickle.dumps(tk.Keys(listed[:2]) + listed[2:]))
     assert keys == tk.Keys(iter(listed)) != tk.Keys()

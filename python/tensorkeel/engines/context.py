@@ -115,7 +115,9 @@ class Context:
 
         def store(cache: tk.Cache) -> list[bytes]:
             if turn is None:
-                after = self._saved_keys[saved - 1] if saved else self._keys[position - 1] if position else None
+                after = (
+                    self._saved_keys[saved - 1] if saved else self._keys[position - 1] if position else None
+                )
                 return cache.put(keys, buffers, after=after, timeout=timeout)
             return turn.append(keys, buffers, at=position, timeout=timeout)
 

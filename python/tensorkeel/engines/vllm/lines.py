@@ -1,4 +1,4 @@
-"""Carries finds and their answers between the scheduler and the workers on its host, without waiting for a step.
+"""Carries finds and their answers between the scheduler and the workers on its host, outside the steps.
 
 With the steps, a find begins only after a forward pass, and its answer returns with the next one.
 """
