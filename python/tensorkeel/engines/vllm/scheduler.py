@@ -26,7 +26,7 @@ MAX_WAITING_WITH_PINS = 16
 _MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
 # So do requests that wait for a prefiller, which may be dead.
 _MAX_HANDED_OVER = MAX_WAITING_WITH_PINS // 2
-# How long a step may be held up, in all, for the finds that have begun since the last. Most take under half of it.
+# How long a step may be held up, in all, for the finds that have begun since the last.
 PATIENCE_S = 0.004
 # Among the `kv_transfer_params` that a prefiller answers with.
 NAMESPACE_PARAM = "tensorkeel_namespace"
