@@ -140,6 +140,48 @@ def test_objects_of_two_prompts_in_one_store_each_follow_their_own(cluster, monk
         assert driver.look_up(keys[0::2]) == driver.look_up(keys[1::2]) == 3
 
 
+def of_rank(keys, rank, ranks):
+    return [replace(key, kv_rank=ObjectKey.ComputeKVRank(ranks, rank, ranks, rank)) for key in keys]
+
+
+def test_eight_ranks_make_the_puts_of_one_and_each_gets_its_own_objects(cluster, monkeypatch):
+    puts, put, results = [], tk.Cache.put, {}
+    monkeypatch.setattr(tk.Cache, "put", lambda *given, **options: puts.append(1) or put(*given, **options))
+    keys = [of_rank(keys_of(TINY, 3), rank, 8) for rank in range(8)]
+    stored = [[torch.randn(64 + rank) for _ in range(3)] for rank in range(8)]
+    with closing(Driver(cluster.socket(0))) as writer, closing(Driver(cluster.socket(1))) as reader:
+        for rank in (3, 0, 7, 1, 6, 2, 5, 4):
+            writer.adapter.submit_store_task(keys[rank], list(map(memory_object, stored[rank])))
+        until(lambda: results.update(writer.adapter.pop_completed_store_tasks()) or len(results) == 8)
+
+        assert all(result.is_successful() for result in results.values())
+        assert len(puts) == 2
+        for rank in reversed(range(8)):
+            loaded = list(map(torch.empty_like, stored[rank]))
+            assert reader.look_up(keys[rank]) == reader.load(keys[rank], loaded) == 3
+            assert all(map(torch.equal, loaded, stored[rank]))
+        assert reader.look_up(of_rank(keys[0], 0, 4)) == 0
+
+
+def test_a_rank_whose_other_never_comes_fails_and_stores_nothing(cluster):
+    keys = of_rank(keys_of(TINY), 0, 2)
+    with closing(Driver(cluster.socket(0), timeout=2)) as driver:
+        assert not driver.store(keys, [torch.ones(64)] * 2)
+        assert driver.look_up(keys) == 0
+
+
+def test_vllm_with_two_ranks_gets_the_prefix_through_lmcache(cluster):
+    with running(*(Lmcache(adapter(cluster.socket(host))) for host in (0, 1))) as servers:
+        engines = [Vllm(TINY, flags=[*server.vllm_flags, "--tensor-parallel-size", 2]) for server in servers]
+        with running(*engines) as (first, second):
+            cold = first.generate(prompt("ranks"))
+            until(lambda: stored_bytes(servers[0]) >= 512 * 4096)
+
+            answer = second.generate(prompt("ranks"))
+
+            assert (answer.tokens, answer.cached_tokens) == (cold.tokens, 512)
+
+
 def test_different_salts_share_nothing(cluster):
     salted = [[replace(key, cache_salt=salt) for key in keys_of(TINY)] for salt in ("one", "another", "")]
     with closing(Driver(cluster.socket(0))) as driver:

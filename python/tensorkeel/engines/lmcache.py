@@ -2,7 +2,7 @@
 
 LMCache's keys say nothing of an object's layout, and an object may exceed a block. So each is stored as
 parts, and a head that gives its layout and size. An object is loaded only into memory of the same layout.
-A conversation's heads form one chain of keys, and its parts another.
+A conversation's heads form one chain of keys, and its parts another, both over all the ranks of its engine.
 """
 
 import json
@@ -24,12 +24,14 @@ from lmcache.v1.platform import create_event_notifier
 import tensorkeel as tk
 from tensorkeel.engines import identity, tenants
 from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.lmcache_ranks import Chunk, Gathering, chunk_of, keys_of, kv_ranks
 
 PART_BYTES = 32 << 20
 _THREADS = 4
 _REMEMBERED_KEYS = 1 << 16
 # What `lmcache bench` stores comes from no engine.
 _BENCH_MODEL = "bench-model"
+_FAILURE = "tensorkeel: a task failed, and its objects will be recomputed"
 
 logger = logging.getLogger("tensorkeel")
 
@@ -42,7 +44,7 @@ class _Object(NamedTuple):
 class TensorkeelAdapter(L2AdapterInterface):
     """Its options are ``socket``, ``timeout``, ``weights`` and ``no_lora``. The layer evicts for itself.
 
-    A lookup fetches and pins what it finds, so a load that follows cannot miss. Of each model, rank and group
+    A lookup fetches and pins what it finds, so a load that follows cannot miss. Of each model and group
     it finds the keys up to the first that is missing.
     """
 
@@ -57,7 +59,9 @@ class TensorkeelAdapter(L2AdapterInterface):
         self._lock = threading.Lock()
         self._pinned: dict[Any, _Object] = {}
         self._locks: Counter[Any] = Counter()
-        self._order = _Order()
+        self._order, self._gathering = _Order(), Gathering(self._layer.timeout)
+        # The stores' own threads may all be waiting for the rank that comes last.
+        self._writers = ThreadPoolExecutor(_THREADS, "tensorkeel-write")
         self._stored_bytes = 0
         self._refused: set[str] = set()
 
@@ -71,7 +75,9 @@ class TensorkeelAdapter(L2AdapterInterface):
         return self._loads.fileno()
 
     def submit_store_task(self, keys: list[Any], objects: list[Any]) -> int:
-        return self._stores.submit(lambda: self._store(keys, objects), L2StoreResult(False, 0))
+        own, whole = self._gathering.add(dict(zip(keys, objects, strict=True)))
+        self._writers.submit(self._store, whole)
+        return self._stores.submit(lambda: self._await_store(own, objects), L2StoreResult(False, 0))
 
     def pop_completed_store_tasks(self) -> dict[int, Any]:
         return self._stores.take_all()
@@ -109,19 +115,35 @@ class TensorkeelAdapter(L2AdapterInterface):
         }
 
     def close(self) -> None:
+        self._gathering.close()
+        self._writers.shutdown()
         for tasks in (self._stores, self._lookups, self._loads):
             tasks.close()
         self._layer.close()
         self._pinned.clear()
 
-    def _store(self, keys: list[Any], objects: list[Any]) -> Any:
-        by_key, groups = dict(zip(keys, objects, strict=True)), self._by_namespace(keys)
-        if sum(map(len, groups.values())) < len(by_key):
+    def _store(self, chunks: list[Chunk]) -> None:
+        by_name = {chunk.name: chunk for chunk in chunks}
+        objects = {key: stored for chunk in chunks for key, stored in chunk.objects.items()}
+        try:
+            for namespace, group in self._by_namespace(list(by_name)).items():
+                for parent, stretch in self._order.stretches(group):
+                    last = parent and keys_of([parent])[-1]
+                    if not self._store_after(
+                        namespace, last, {key: objects[key] for key in keys_of(stretch)}
+                    ):
+                        return
+                    for name in stretch:
+                        by_name.pop(name).is_stored.set_result(True)
+        except Exception:
+            logger.exception(_FAILURE)
+        finally:
+            for chunk in by_name.values():
+                chunk.is_stored.set_result(False)
+
+    def _await_store(self, chunks: list[Chunk], objects: list[Any]) -> Any:
+        if not self._gathering.wait_for(chunks):
             return L2StoreResult(False, 0)
-        for namespace, group in groups.items():
-            for parent, stretch in self._order.stretches(group):
-                if not self._store_after(namespace, parent, {key: by_key[key] for key in stretch}):
-                    return L2StoreResult(False, 0)
         size = sum(len(_bytes_of(stored)) for stored in objects)
         with self._lock:
             self._stored_bytes += size
@@ -168,7 +190,8 @@ class TensorkeelAdapter(L2AdapterInterface):
 
     def _fetch(self, keys: list[Any]) -> dict[Any, _Object]:
         found = {}
-        for namespace, group in self._by_namespace(keys).items():
+        for namespace, chunks in self._by_namespace(keys).items():
+            group = keys_of(chunks)
             heads = [bytes(block.data) for block in self._resolve(namespace, list(map(_head_key, group)))]
             wanted = list(map(_part_keys, group, heads))
             blocks = iter(self._resolve(namespace, [part for parts in wanted for part in parts]))
@@ -189,8 +212,9 @@ class TensorkeelAdapter(L2AdapterInterface):
         return list(found or ())
 
     def _by_namespace(self, keys: list[Any]) -> dict[str, list[Any]]:
+        """The names of their chunks."""
         groups = defaultdict(list)
-        for key in dict.fromkeys(keys):
+        for key in dict.fromkeys(map(chunk_of, keys)):
             if not tenants.is_malformed(key.cache_salt):
                 tenant = tenants.in_salt(key.cache_salt)
                 groups[key.model_name, key.kv_rank, key.object_group_id, tenant].append(key)
@@ -274,7 +298,7 @@ class _Tasks:
             try:
                 self._results[task] = work()
             except Exception:
-                logger.exception("tensorkeel: a task failed, and its objects will be recomputed")
+                logger.exception(_FAILURE)
                 self._results[task] = failure
             self._notifier.notify()
 
@@ -304,7 +328,9 @@ def _head_of(stored: Any) -> bytes:
 
 
 def _head_key(key: Any) -> bytes:
-    return identity.digest([key.chunk_hash.hex(), key.cache_salt]).encode()
+    """The namespace is that of the first rank, so the others' keys name theirs."""
+    rank = kv_ranks(key).index(key.kv_rank)
+    return identity.digest([key.chunk_hash.hex(), key.cache_salt, *([rank] if rank else [])]).encode()
 
 
 def _part_keys(key: Any, head: bytes) -> list[bytes]:
