@@ -3,6 +3,7 @@
 import os
 import random
 from collections.abc import Sequence
+from pathlib import Path
 
 import tensorkeel as tk
 
@@ -29,3 +30,17 @@ def altered(blocks: Sequence[tk.Block]) -> tuple[list[bytes], list[bytes]]:
 def is_isolated() -> bool:
     """Whether `engines/run` could give us a network of our own."""
     return os.environ.get("ENGINES_ISOLATED") == "1"
+
+
+# Lets vLLM's build for the CPU take the interpreter for a backend.
+_TRITON_SHIM = """
+from types import SimpleNamespace
+from triton.backends import backends
+backends["cpu"] = SimpleNamespace(compiler=None, driver=SimpleNamespace(is_active=lambda: False))
+"""
+
+
+def with_triton(scratch: Path) -> dict[str, object]:
+    """The variables with which Triton's interpreter runs the kernels that vLLM has only for GPUs."""
+    (scratch / "sitecustomize.py").write_text(_TRITON_SHIM)
+    return {"TRITON_INTERPRET": 1, "PYTHONPATH": f"{scratch}:{os.environ['PYTHONPATH']}"}

@@ -1,26 +1,17 @@
 """vLLM's second model runner, which is its default on GPUs. Triton's interpreter runs its kernels."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.models import TINY
 from harness.process import running, until
 from harness.vllm_server import Vllm, connector
-from support import cluster_of, prompt
+from support import cluster_of, prompt, with_triton
 
-# Lets vLLM's build for the CPU take the interpreter for a backend.
-SHIM = """
-from types import SimpleNamespace
-from triton.backends import backends
-backends["cpu"] = SimpleNamespace(compiler=None, driver=SimpleNamespace(is_active=lambda: False))
-"""
 AGENTS = [f"agent-{index}" for index in range(4)]
 
 
 def test_hits_give_the_tokens_of_a_cold_run_also_after_a_crowd_has_run_out_of_pages(tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(SHIM)
-    variables = {"VLLM_USE_V2_MODEL_RUNNER": 1, "TRITON_INTERPRET": 1}
-    variables["PYTHONPATH"] = f"{tmp_path}:{os.environ['PYTHONPATH']}"
+    variables = {"VLLM_USE_V2_MODEL_RUNNER": 1, **with_triton(tmp_path)}
     # Three prompts fit, until they need a seventh page each.
     flags = [*connector(), "--enable-prefix-caching", "--num-gpu-blocks-override", 19]
     flags += ["--max-num-seqs", 4, "--max-num-batched-tokens", 256]

@@ -34,6 +34,8 @@ class Groups:
     full: int = 0
     reach: dict[int, int] = field(default_factory=dict)
     """For each other group, how many pages it has in a checkpoint."""
+    drops_last_block: bool = False
+    """With EAGLE or MTP, vLLM resumes one block before the end of a hit."""
 
     @classmethod
     def of(cls, config: Any, cache_config: Any) -> Self:
@@ -55,9 +57,16 @@ class Groups:
             if sizes | {hashed_tokens} != {block_tokens}:
                 _refuse("its groups of layers and their hashes differ in block size", hybrid=True)
             parallel = config.parallel_config
-            if config.speculative_config or parallel.world_size != parallel.tensor_parallel_size:
-                _refuse("it is a hybrid, with speculation, a pipeline or context parallelism", hybrid=True)
-        return cls(block_tokens, full[0], reach)
+            if parallel.world_size != parallel.tensor_parallel_size:
+                _refuse("it is a hybrid, with a pipeline or context parallelism", hybrid=True)
+        speculation = config.speculative_config if reach else None
+        return cls(block_tokens, full[0], reach, bool(speculation and speculation.use_eagle_block_drop()))
+
+    def last_checkpoint(self, prompt_tokens: int) -> int:
+        """After how many blocks of a prompt vLLM keeps the checkpoint for its next turn."""
+        if self.drops_last_block:
+            return max(0, prompt_tokens // self.block_tokens - 1)
+        return (prompt_tokens - 1) // self.block_tokens
 
     def checkpoint(self, blocks: int) -> dict[int, range]:
         """For each group, the positions of its pages in the checkpoint after so many blocks."""

@@ -287,7 +287,7 @@ class Scheduler:
         checkpoints = self._new_checkpoints(stay, end) if self._groups.reach else {}
         if self._groups.reach and request.session_id:
             # Later blocks would replace the checkpoint at the session's end, and nobody can resume from them.
-            end = min(end, max(stay.checkpointed, (request.num_prompt_tokens - 1) // self._block_tokens))
+            end = min(end, max(stay.checkpointed, self._groups.last_checkpoint(request.num_prompt_tokens)))
         if end > first and (pages := self._pages(stay)[self._groups.full][first:end]):
             stay.saved = first + len(pages)
             self._order_save(stay, "blocks", first, request.block_hashes[first : stay.saved], pages)
@@ -305,10 +305,8 @@ class Scheduler:
         By the blocks before each, it gives how that is to be saved, and its pages.
         """
         request, size, found = stay.request, self._block_tokens, {}
-        prompt_end, lasting = (
-            (request.num_prompt_tokens - 1) // size,
-            {request.shared_prefix_boundary // size},
-        )
+        prompt_end = self._groups.last_checkpoint(request.num_prompt_tokens)
+        lasting = {request.shared_prefix_boundary // size}
         if interval := (self._manager.kv_cache_config.prefix_cache_retention_interval or 0) // size:
             lasting.update(range(end - end % interval, stay.checkpointed, -interval))
         if not request.session_id:
