@@ -23,8 +23,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// Scrubs `store` for ever, and tells `on_damage` of each chunk that it quarantines.
 pub(crate) async fn scrub(store: Arena, on_damage: impl Fn(ChunkId)) {
-    // Nodes that share a machine and started together should not all wake together.
-    sleep(MAX_PAUSE.mul_f64(rand::random())).await;
+    // The store begins empty. Nodes that share a machine and started together should not all wake together.
+    sleep(MAX_PAUSE + MAX_PAUSE.mul_f64(rand::random())).await;
     let mut cursor = None;
     loop {
         let scanned = store.clone();
