@@ -8,7 +8,19 @@ The other option was a field in every record, label and message. Two tenants' eq
 A namespace enters versions, keys and labels already, so the prefix changes none of them. It costs one copy of a common prompt for each tenant. Only this option was built.
 
 Requests name the tenant in `cache_salt`, because any other field would leave tenants sharing the engine's own cache. Taking every salt as a name would show secrets in listings.
-SGLang gives its storage backend only hashes, so it has no tenants.
+The prefix's price is that every comparison of namespaces must know of it, and [several did not](bugs/tenants-were-forgotten.md).
+
+## SGLang
+
+Its storage backend gets only hashes. At first it had no tenants, so a tenant's blocks were stored where no erasure reached them.
+
+| option | outcome |
+|---|---|
+| A table from each page's hash to its tenant | It takes a pass over every prompt, and a bound. A hash that fell out would be stored without its tenant |
+| The same for a prompt's first hash only | Flat pages and the pools for windows come without their earlier keys |
+| Carry the salt on SGLang's own operation, by six hooks | Built. It needs no table, and a few calls for each operation |
+
+SGLang replaces the salt of most requests with media, and two of its three ways to write name no node of the tree. Those writes are left out once the engine has seen a tenant. No test covers them.
 
 ## An erasure closes the tenant
 
@@ -28,7 +40,18 @@ In the simulator, four hosts have 8 MiB of memory and 16 MiB of disk each. One t
 The first then finds none of them without quotas, and all with quotas of 4 and 8 MiB on the second. It was not measured on real processes.
 
 Retention is a lifetime that the collector derives from the rules, so it covers records that exist already and changes none.
-Byte-hours are not built. They need a total that outlasts nodes, and a counter on each node would bill too little after every restart.
+
+## Byte-hours
+
+| option | outcome |
+|---|---|
+| A counter on each node | It bills too little after every restart, and the hours of a host that leaves go with it |
+| A field of the rules | Every node watches those. A thousand tenants on a thousand nodes would be some 50 MB for each write |
+| Each node writes to etcd | Nodes times tenants |
+| Nodes report each minute to the first shard's owner, which adds to one record for each tenant every five | Built. It is two requests for each hundred tenants, and none in a cluster without any |
+
+A report or a write whose outcome is unknown is dropped, since billing too little is the smaller harm. A read comes first, so an outage of etcd loses nothing.
+In the simulator, 150 tenants are counted for 11.7 to 12.1 of 12 minutes through an outage of 400 s. Killing all nodes then loses less than five.
 
 ## Encryption
 

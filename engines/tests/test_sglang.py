@@ -34,11 +34,11 @@ def compute_and_store(site, tokens):
     return cold, stored_keys(site, tokens)
 
 
-def stored_keys(site, tokens, salt=None):
+def stored_keys(site, tokens, salt=None, cache=None):
     whole = tokens[: len(tokens) // PAGE_TOKENS * PAGE_TOKENS]
     hashes = get_storage_hash_str(whole, storage_namespace_seed(None, salt), PAGE_TOKENS)
     keys = [f"{page}/{part}".encode() for page in hashes for part in range(site.parts)]
-    until(lambda: site.cache.prefix_len(keys) == len(keys))
+    until(lambda: (cache or site.cache).prefix_len(keys) == len(keys))
     return keys
 
 
@@ -95,6 +95,24 @@ def test_different_salts_share_nothing(site):
     assert site.second.generate(tokens, cache_salt="another tenant")[1] == 0
     assert site.second.generate(tokens)[1] == 0
     assert site.second.generate(tokens, cache_salt="one tenant")[1] == 640
+
+
+def test_the_salt_names_the_tenant_and_a_malformed_one_stores_nothing(site):
+    tokens, salt = prompt("tenant"), "tenant:acme:secret"
+    own, puts = (
+        site.cluster.connect(2).cache(site.first.namespace, tenant="acme"),
+        len(calls(site.first, "put")),
+    )
+    site.first.generate(tokens, cache_salt="tenant:acme inc")
+    # The second turn's pages are a node further down the tree.
+    for length in (330, len(tokens)):
+        cold, _ = site.first.generate(tokens[:length], 1, cache_salt=salt)
+        keys = stored_keys(site, tokens[:length], salt, own)
+        assert site.second.generate(tokens[:length], 1, cache_salt=salt) == (cold, length - 10)
+
+    assert site.cache.prefix_len(keys) == site.cache.prefix_len(keys[10 * site.parts :]) == 0
+    page = get_storage_hash_str(tokens[:PAGE_TOKENS], storage_namespace_seed(None, "tenant:acme inc"))
+    assert not any(f"{page}/0".encode() in put.keys for put in calls(site.first, "put")[puts:])
 
 
 def test_two_versions_share_no_block_and_control_only_the_namespace_sees_to_that(site):

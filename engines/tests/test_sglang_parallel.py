@@ -43,6 +43,12 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
             assert cached == 640
             assert wrong != cold
 
+            before, own = len(stored()), client.cache(engine.namespace, tenant="acme")
+            engine.generate(tokens, cache_salt="tenant:acme")
+            until(lambda: own.prefix_len(stored()[before:]) == 20 * 8)
+            engine.open("/flush_cache?timeout=60", {}).close()
+            assert engine.generate(tokens, cache_salt="tenant:acme") == (cold, 640)
+
 
 def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():
     with cluster_of(1) as cluster:

@@ -1,11 +1,14 @@
 """vLLM engines on different hosts, with weights from the layer, against one that knows nothing of it."""
 
+import json
+import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from harness.models import TINY, TINY_RETRAINED
-from harness.process import running
+from harness.process import running, until
 from harness.vllm_server import BLOCK_TOKENS, Vllm, connector
 from recording import calls, chain
 from support import altered, cluster_of, prompt
@@ -30,7 +33,14 @@ def site():
         # The second has room for 96 blocks, so that a few requests make it preempt.
         engines = Vllm(TINY), engine(0, "1"), engine(1, "1", cache_bytes=12 << 20), engine(1, "2")
         with running(*engines) as (cold, first, second, retrained):
-            yield SimpleNamespace(client=client, cold=cold, first=first, second=second, retrained=retrained)
+            yield SimpleNamespace(
+                client=client,
+                socket=cluster.socket(2),
+                cold=cold,
+                first=first,
+                second=second,
+                retrained=retrained,
+            )
 
 
 def test_a_second_engine_finds_a_prefix_by_its_keys(site):
@@ -67,6 +77,41 @@ def test_the_salt_names_the_tenant(site, session):
 
     assert site.second.generate(tokens, session, cache_salt=f"tenant:{tenant}:secret").cached_tokens == WHOLE
     assert {it["tenant"]: it["memory_bytes"] for it in site.client.tenants()}[tenant] > 0
+
+
+def test_the_connector_counts_its_loads_and_saves(site):
+    tokens = prompt("counted")
+    before = (
+        site.first.metric("tensorkeel_saved_pages_total"),
+        site.second.metric("tensorkeel_loaded_tokens_total"),
+    )
+    site.first.generate(tokens, tokens=1)
+    until(lambda: site.first.metric("tensorkeel_saved_pages_total") >= before[0] + WHOLE // BLOCK_TOKENS)
+    site.first.forget()
+
+    site.second.generate(tokens, tokens=1)
+
+    until(lambda: site.second.metric("tensorkeel_loaded_tokens_total") == before[1] + WHOLE)
+    assert site.second.metric("tensorkeel_lookup_seconds_total") > 0
+
+
+def test_explain_names_the_model_and_the_setting_that_keeps_its_engines_apart(site):
+    for engine in (site.first, site.retrained):
+        engine.generate(prompt("explained"), tokens=1)
+    command = [
+        os.environ.get("TENSORKEEL_BINARY", "tensorkeel"),
+        "--json",
+        "explain",
+        "misses",
+        "--socket",
+        site.socket,
+    ]
+
+    until(lambda: json.loads(subprocess.check_output(command))["split_models"])
+
+    [split] = json.loads(subprocess.check_output(command))["split_models"]
+    assert split["model"] == "model"
+    assert [list(it["differences"]) for it in split["others"]] == [["weights"]]
 
 
 def test_a_salt_that_fails_to_name_its_tenant_stores_nothing(site):

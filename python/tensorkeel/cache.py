@@ -163,6 +163,13 @@ class Cache(CacheHandle):
         """Limits what the namespace holds on each node. At its quota it evicts its own blocks."""
         self._native.set_quota(bytes_per_node, timeout).wait()
 
+    def describe(self, model: str, settings: dict[str, str], *, timeout: float | None = None) -> None:
+        """Tells the node the model's name, and the ``settings`` from which the namespace is derived.
+
+        The page and ``tensorkeel explain`` show them. Repeat it several times a minute while you use it.
+        """
+        self._native.describe(model, settings, timeout).wait()
+
     def leave(self, *, timeout: float | None = None) -> None:
         """Says that this engine has moved on to other weights.
 

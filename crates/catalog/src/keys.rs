@@ -15,6 +15,7 @@
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
 //! | `absent/<node key>` | a member from before a restore, until it joins or is forgotten | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
+//! | `usage/<tenant>` | its byte-hours, which a restore leaves alone | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
 //! | `weights/r/<model>@<version>` | what the name of a deleted version means | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
@@ -60,7 +61,7 @@ impl Keys {
         self.key(format_args!(""))
     }
 
-    /// The prefixes of everything but the founding record.
+    /// The prefixes of all that a restore replaces.
     pub(crate) fn contents(&self) -> [Bytes; 7] {
         ["map", "intent", "absent", "weights", "refusal", "receipt", "history"]
             .map(|part| self.key(format_args!("{part}/")))
@@ -118,6 +119,11 @@ impl Keys {
 
     pub(crate) fn rules(&self) -> Bytes {
         self.key(format_args!("map/r/all"))
+    }
+
+    /// With an empty name, it is the prefix of all.
+    pub(crate) fn usage(&self, tenant: &str) -> Bytes {
+        self.key(format_args!("usage/{tenant}"))
     }
 
     pub(crate) fn map_writer(&self) -> Bytes {

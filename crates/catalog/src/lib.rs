@@ -22,6 +22,7 @@ mod receipt;
 mod records;
 mod rules;
 mod shards;
+mod usage;
 mod watch;
 mod watermark;
 mod weights;

@@ -14,8 +14,8 @@ use tensorkeel_core::weights::{
     UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{
-    ConfigId, DriveGroup, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols,
-    ShardConfig, ShardId, Slot, Tenant, TenantRules, Token,
+    ByteHours, ConfigId, DriveGroup, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol,
+    Protocols, ShardConfig, ShardId, Slot, Tenant, TenantRules, Token,
 };
 use tensorkeel_stored::{Unreadable, catalog as stored};
 
@@ -200,6 +200,20 @@ impl Record for Rules {
             quotas: valid(head.quotas.iter().map(|(it, bytes)| Ok((Namespace::new(it)?, *bytes))).collect())?,
             tenants: valid(tail.tenants.iter().map(load).collect())?,
         })
+    }
+}
+
+impl Record for ByteHours {
+    type Head = ();
+    type Tail = stored::ByteHours;
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { memory, disk } = *self;
+        ((), stored::ByteHours { memory, disk })
+    }
+
+    fn load((): Self::Head, stored::ByteHours { memory, disk }: Self::Tail) -> Result<Self, Unreadable> {
+        Ok(Self { memory, disk })
     }
 }
 

@@ -1,11 +1,13 @@
 //! Looking at the cluster without changing it.
 
+use std::collections::BTreeMap;
+
 use tensorkeel_core::engine::{InspectRequest, InspectResponse, Request, Response};
-use tensorkeel_core::inspect::{Overview, SessionStory};
+use tensorkeel_core::inspect::{Description, Overview, SessionStory};
 use tensorkeel_core::{Name, Namespace, Result, SessionId};
 
-use crate::Client;
 use crate::connection::{Effect, answered};
+use crate::{Cache, Client};
 
 impl Client {
     /// Members, shards, busy sessions and models. The node asks every peer, so this is not for a hot path.
@@ -19,8 +21,24 @@ impl Client {
         answered!(self.inspect(InspectRequest::Session(session)).await?, InspectResponse::Session(it) => it)
     }
 
+    /// What engines have said of their namespaces in the last minute. The node asks every peer.
+    pub async fn descriptions(&self) -> Result<BTreeMap<String, Description>> {
+        answered!(self.inspect(InspectRequest::Descriptions).await?, InspectResponse::Descriptions(all) => all)
+    }
+
     async fn inspect(&self, request: InspectRequest) -> Result<InspectResponse> {
         let response = self.call(Request::Inspect(request), Effect::Reads).await?;
         answered!(response, Response::Inspect(response) => *response)
+    }
+}
+
+impl Cache {
+    /// Tells the node the model's name, and the `settings` from which the namespace is derived, for operators to see.
+    ///
+    /// Repeat it several times a minute while the namespace is in use.
+    pub async fn describe(&self, model: &str, settings: BTreeMap<String, String>) -> Result<()> {
+        let description = Description { model: Name::new(model)?, settings };
+        let request = InspectRequest::Describe(self.namespace().clone(), description);
+        answered!(self.client.inspect(request).await?, InspectResponse::Noted => ())
     }
 }

@@ -63,7 +63,7 @@ pub use tensorkeel_core::engine::{
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::weights::publish::Writer;
 pub use tensorkeel_core::{
-    Error, Key, KeyList, KeyListBuilder, Name, Namespace, Result, Tenant, TenantRules, Version,
+    ByteHours, Error, Key, KeyList, KeyListBuilder, Name, Namespace, Result, Tenant, TenantRules, Version,
 };
 pub use tensors::Tensor;
 pub use turn::{Prompt, Turn, TurnStream};

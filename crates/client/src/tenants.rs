@@ -11,7 +11,7 @@ use crate::connection::{Effect, answered};
 use crate::{Cache, Client};
 
 impl Client {
-    /// Every tenant that holds anything or has rules. It asks every node.
+    /// Every tenant that has held anything or has rules. It asks every node, and etcd.
     pub async fn tenants(&self) -> Result<Vec<TenantInfo>> {
         let response = self.call(Request::Operator(OperatorRequest::Tenants), Effect::Reads).await?;
         answered!(response, Response::Operator(OperatorResponse::Tenants(tenants)) => tenants)

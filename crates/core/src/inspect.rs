@@ -80,7 +80,7 @@ pub struct Vitals {
 /// What a node's engines have got of one tenant's cache for one model.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hits {
-    /// The weights that an adapter's namespace names, or all of any other namespace.
+    /// The name that an engine has given, or else the weights in an adapter's namespace, or all of any other.
     pub model: String,
     /// Its name, if there is one. An overview adds up a node's smaller tenants as `(others)`.
     pub tenant: String,
@@ -203,6 +203,19 @@ pub enum EventKind {
     Takeover,
     /// A policy proposed something.
     Decision,
+    /// A session or a chain ended, because it had expired or nothing of it was left.
+    End,
+    /// A caller freed a session.
+    Free,
+}
+
+/// What an engine says that its namespace stands for. It only helps to explain misses.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The model's name, as people know it.
+    pub model: Name,
+    /// All that the namespace is derived from.
+    pub settings: std::collections::BTreeMap<String, String>,
 }
 
 /// Where a session lives, and what has lately happened to it.

@@ -35,7 +35,7 @@ pub use name::{Name, Namespace, SessionId};
 pub use negotiation::{Protocol, Protocols, Since};
 pub use rate::parse_rate;
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
-pub use tenant::{Tenant, TenantRules};
+pub use tenant::{ByteHours, Tenant, TenantRules};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.
 pub const PROTOCOL_VERSION: u16 = 10;

@@ -32,6 +32,24 @@ pub struct TenantRules {
     pub is_erasing: bool,
 }
 
+/// What a tenant has held, times the hours for which it has.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ByteHours {
+    /// In memory, spare copies included.
+    pub memory: u64,
+    /// On the drives, parity included.
+    pub disk: u64,
+}
+
+impl std::ops::AddAssign for ByteHours {
+    fn add_assign(&mut self, more: Self) {
+        *self = Self {
+            memory: self.memory.saturating_add(more.memory),
+            disk: self.disk.saturating_add(more.disk),
+        };
+    }
+}
+
 impl Tenant {
     /// Checks `name`.
     pub fn new(name: &str) -> Result<Self> {

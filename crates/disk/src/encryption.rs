@@ -4,6 +4,7 @@
 //! So contents keep their length, a record moves as it is, and plain and encrypted records share a file.
 //! Each write has a key of its own, derived from the salt and the record's name, so no number of writes repeats a nonce.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fmt, fs, io};
 
@@ -34,6 +35,9 @@ pub(crate) struct Opener<'a> {
 impl Key {
     /// Reads a file of 64 hexadecimal digits. No error shows its contents.
     pub fn read(path: &Path) -> io::Result<Self> {
+        if fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o004 != 0) {
+            tracing::warn!(path = %path.display(), "every user may read the cache's key: chmod o-r");
+        }
         let text = fs::File::open(path).and_then(|file| io::read_to_string(io::Read::take(file, 1024)));
         let problem = |_| io::Error::other("a key is 64 hexadecimal digits, as from `openssl rand -hex 32`");
         let key = text.and_then(|text| blake3::Hash::from_hex(text.trim()).map_err(problem));

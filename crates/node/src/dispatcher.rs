@@ -112,7 +112,7 @@ impl Dispatcher {
             }
             Request::Admin(request) => self.admin.serve(request),
             Request::Inspect(request) => {
-                Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await)))
+                Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await?)))
             }
             Request::Weights(request) => {
                 self.weights.serve(engine, request, deadline).await.map(Response::Weights)

@@ -29,6 +29,12 @@ pub(crate) enum Note {
     Missed { session: SessionId, at: u32, blocks: u32, asked: Vec<NodeId> },
     /// A search by keys ended at block `at`, which it has shed, or which is listed and could not be had.
     MissedKeys { namespace: Namespace, at: u32, blocks: u32, is_shed: bool },
+    /// An open was refused, or a resolve answered only in part, to save time.
+    Shed(SessionId),
+    /// This node, as the shard's owner, has freed an idle session or chain. It had expired, or else lost its blocks.
+    Ended { session: SessionId, has_expired: bool },
+    /// A caller here has freed the session.
+    Freed(SessionId),
     /// This node now owns `shards`.
     Adopted { shards: Vec<ShardId>, from: NodeId, planned: bool },
 }
@@ -74,7 +80,9 @@ impl Note {
     fn kind(&self) -> EventKind {
         match self {
             Self::Pulled(..) | Self::Received(..) => EventKind::Move,
-            Self::Missed { .. } | Self::MissedKeys { .. } => EventKind::Miss,
+            Self::Missed { .. } | Self::MissedKeys { .. } | Self::Shed(_) => EventKind::Miss,
+            Self::Ended { .. } => EventKind::End,
+            Self::Freed(_) => EventKind::Free,
             Self::Adopted { planned: true, .. } => EventKind::Handover,
             Self::Adopted { planned: false, .. } => EventKind::Takeover,
         }
@@ -85,6 +93,8 @@ impl Note {
             Self::Pulled(session, _) | Self::Received(session, _) | Self::Missed { session, .. } => {
                 Some(session)
             }
+            Self::Shed(session) | Self::Freed(session) => Some(session),
+            Self::Ended { session, .. } => Some(session).filter(|it| !it.is_reserved()),
             Self::Adopted { .. } | Self::MissedKeys { .. } => None,
         }
     }
@@ -123,6 +133,18 @@ impl Note {
                 };
                 format!("{here} found {at} of {} blocks by keys in {}: {why}", at + blocks, namespace.0)
             }
+            Self::Shed(_) => format!("{here} shed its turn or its blocks, for overload or a fetch limit"),
+            Self::Ended { session, has_expired } => {
+                let why = match has_expired {
+                    true => "expired, at the end of a lifetime or a tenant's retention",
+                    false => "evicted or lost: no node or drive had a block left",
+                };
+                match session.is_reserved() {
+                    true => format!("blocks by keys in {}: {why}", session.namespace),
+                    false => why.into(),
+                }
+            }
+            Self::Freed(_) => format!("freed through {here}, by a free, a drop or an erasure"),
             Self::Adopted { shards, from, planned } => {
                 let shards = match &shards[..] {
                     [shard] => format!("shard {shard}"),

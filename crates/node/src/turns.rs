@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::directory::Directory;
 use crate::engines::Engine;
+use crate::history::Note;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::Gauges;
@@ -42,7 +43,13 @@ impl Turns {
         }
         let _seat = match request.refusable_rank() {
             Some(rank) => {
-                Some(engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?)
+                let seat = engine.gate.enter(&self.directory, rank, deadline).await;
+                if let (None, SessionRequest::Open(session, _) | SessionRequest::Read(session, _)) =
+                    (&seat, &request)
+                {
+                    self.directory.history().note(Note::Shed(session.clone()));
+                }
+                Some(seat.ok_or_else(Error::shed)?)
             }
             None => None,
         };

@@ -107,6 +107,16 @@ impl Cache {
         Ok(Call::done(async move { cache.set_quota(bytes).await }))
     }
 
+    fn describe(
+        &self,
+        model: String,
+        settings: std::collections::BTreeMap<String, String>,
+        timeout: Timeout,
+    ) -> PyResult<Call> {
+        let cache = self.within(timeout)?;
+        Ok(Call::done(async move { cache.describe(&model, settings).await }))
+    }
+
     fn leave(&self, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
         Ok(Call::done(async move { cache.leave().await }))

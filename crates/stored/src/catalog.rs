@@ -212,6 +212,17 @@ pub struct TenantRules {
     pub is_erasing: bool,
 }
 
+/// What a tenant has ever held. It has no head.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct ByteHours {
+    /// In memory.
+    #[prost(uint64, tag = "1")]
+    pub memory: u64,
+    /// On the drives.
+    #[prost(uint64, tag = "2")]
+    pub disk: u64,
+}
+
 /// The tail of the record that founds a cluster.
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct FoundingTail {

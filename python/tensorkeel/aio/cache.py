@@ -121,6 +121,10 @@ class Cache(CacheHandle):
         """See `tensorkeel.Cache.set_quota`."""
         await complete(self._native.set_quota(bytes_per_node, timeout))
 
+    async def describe(self, model: str, settings: dict[str, str], *, timeout: float | None = None) -> None:
+        """See `tensorkeel.Cache.describe`."""
+        await complete(self._native.describe(model, settings, timeout))
+
     async def leave(self, *, timeout: float | None = None) -> None:
         """See `tensorkeel.Cache.leave`."""
         await complete(self._native.leave(timeout))

@@ -16,6 +16,7 @@ from os import ST_RDONLY, statvfs
 from pathlib import Path
 
 from tensorkeel._types import StrPath
+from tensorkeel.engines import descriptions
 from tensorkeel.engines.single_flight import single_flight
 
 WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
@@ -38,14 +39,27 @@ _PROCESS = os.urandom(16)
 
 
 def namespace(
-    engine: str, weights: str, *, dtype: object, block_tokens: int | None, rank: str, layout: object
+    engine: str,
+    weights: str,
+    *,
+    dtype: object,
+    block_tokens: int | None,
+    rank: str,
+    layout: object,
+    model: str = "",
 ) -> str:
     """A readable name that ends in a digest of all arguments.
 
     ``layout`` is whatever else decides a block's bytes, in JSON's types or with a stable ``str``.
+    ``model`` is only a name for operators, and no part of the result.
     """
     parts = [engine, weights, str(dtype).removeprefix("torch."), f"b{block_tokens or ''}", f"r{rank}"]
-    return "/".join([*(part[:64] for part in parts), digest([parts, layout])])
+    name = "/".join([*(part[:64] for part in parts), digest([parts, layout])])
+    settings = {"engine": engine, "weights": weights, "dtype": parts[2], "block_tokens": block_tokens}
+    descriptions.note(
+        name, model or weights, settings | (layout if isinstance(layout, dict) else {"layout": layout})
+    )
+    return name
 
 
 def weights_at(model: StrPath, revision: str | None = None, config: str = "config.json") -> str:

@@ -4,16 +4,19 @@ import logging
 import threading
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import Any, Self, TypeVar
 
 import tensorkeel as tk
 from tensorkeel._types import StrPath
+from tensorkeel.engines import descriptions, tenants
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 5.0
 _WATCH_INTERVAL_S = 0.25
 _WARNING_INTERVAL_S = 10.0
+_DESCRIBING_INTERVAL_S = 15.0
 # For so many timeouts no write is tried, after one has failed slowly.
 PAUSE_TIMEOUTS = 2
 # A ValueError is what the node calls invalid: a name or a block that is too long, or another release of ours.
@@ -56,6 +59,7 @@ class Layer:
         self._client: tk.Client | None = None
         self._closed = threading.Event()
         self._quiet_until = 0.0
+        self._last_used = ""
         # A session's write has a way round a shard that is down, and a put has none.
         self._breakers = {to_session: _Breaker(timeout) for to_session in (False, True)}
         self._check()
@@ -80,6 +84,7 @@ class Layer:
         """The result of ``call``, or `None` if the layer is down or fails it."""
         if self._client is None or self.arena is None or self._closed.is_set():
             return None
+        self._last_used = namespace
         try:
             return call(self._client.cache(namespace, **self._part).with_fetch_limit(self._fetch_limit))
         except tk.Moved:
@@ -115,8 +120,16 @@ class Layer:
         self._closed.set()
 
     def _watch(self) -> None:
+        described: dict[str, float] = {}
         while not self._closed.wait(_WATCH_INTERVAL_S):
             self._check()
+            now, namespace = time.monotonic(), tenants.without_tenant(self._last_used)
+            described = {name: at for name, at in described.items() if now < at + _DESCRIBING_INTERVAL_S}
+            if self._client is not None and self.arena is not None and namespace not in described:
+                described[namespace] = now
+                if description := descriptions.of(namespace):
+                    with suppress(*_FAILURES):
+                        self._client.cache(namespace).describe(*description, timeout=self.timeout)
 
     def _check(self) -> None:
         try:

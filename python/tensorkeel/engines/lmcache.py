@@ -246,6 +246,7 @@ class TensorkeelAdapter(L2AdapterInterface):
             # One server may serve several models, which one option cannot tell apart. After the path comes
             # what LMCache says of the layout.
             layout=model if self._weights else name.partition("##")[2],
+            model=name.partition("##")[0],
         )
 
 

@@ -29,7 +29,14 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.runtime_context import get_exec, get_lora, get_mm, get_model, get_observability
 
 import tensorkeel as tk
-from tensorkeel.engines import identity, ranks, sglang_plugin, sglang_updates, sglang_variations
+from tensorkeel.engines import (
+    identity,
+    ranks,
+    sglang_plugin,
+    sglang_tenants,
+    sglang_updates,
+    sglang_variations,
+)
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.provenance import FIRST
@@ -213,11 +220,11 @@ class TensorkeelStorage(HiCacheStorage):
         )
 
     def _attempt(self, call: Callable[[tk.Cache], T]) -> T | None:
-        namespace = self._namespace_in_use()
+        namespace = sglang_tenants.own(self._namespace_in_use())
         return None if namespace is None else self._layer.attempt(namespace, call)
 
     def _put(self, call: Callable[[tk.Cache], T]) -> T | None:
-        namespace = self._namespace_in_use()
+        namespace = sglang_tenants.own(self._namespace_in_use())
         if namespace is None:
             return None
         put = partial(self._layer.write, namespace, call)
@@ -420,4 +427,5 @@ def _namespace(
         block_tokens=pool.page_size,
         rank=f"{rank}.{config.pp_rank}.{config.attn_cp_rank}",
         layout=layout | variations,
+        model=str(model.model_path),
     )

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
-from tensorkeel.engines import identity
+from tensorkeel.engines import identity, sglang_tenants
 
 if TYPE_CHECKING:
     from tensorkeel.engines.sglang_updates import Updates
@@ -54,6 +54,7 @@ def register() -> None:
     loader = "sglang.srt.model_loader.loader.DefaultModelLoader"
     HookRegistry.register(f"{loader}._get_weights_iterator", _around_reading, HookType.AROUND)
     HookRegistry.register(f"{loader}.load_model", _after_load, HookType.AFTER)
+    sglang_tenants.register()
 
 
 def config_file(model: Any) -> str:

@@ -14,9 +14,14 @@ def in_salt(salt: str | None) -> str | None:
     return found[1] if found else None
 
 
+def is_meant(salt: str | None) -> bool:
+    """Whether it sets out to name a tenant."""
+    return (salt or "").startswith("tenant:")
+
+
 def is_malformed(salt: str | None) -> bool:
     """Whether it sets out to name a tenant, and fails. No erasure would reach that request's blocks."""
-    if not salt or not salt.startswith("tenant:") or in_salt(salt):
+    if not is_meant(salt) or in_salt(salt):
         return False
     _warn(hash(salt) % _MAX_WARNINGS)
     return True
@@ -25,6 +30,11 @@ def is_malformed(salt: str | None) -> bool:
 def namespace_of(tenant: str | None, namespace: str) -> str:
     """The full name of what ``client.cache(namespace, tenant=tenant)`` uses."""
     return namespace if tenant is None else f"~tenant/{tenant}/{namespace}"
+
+
+def without_tenant(namespace: str) -> str:
+    """Undoes `namespace_of`."""
+    return namespace.split("/", 2)[-1] if namespace.startswith("~tenant/") else namespace
 
 
 @cache

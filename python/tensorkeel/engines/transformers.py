@@ -105,6 +105,7 @@ class Sessions:
             block_tokens=block_tokens,
             rank="0",
             layout=layout | identity.present(code=_foreign_code(model)),
+            model=model.config.name_or_path,
         )
 
     def restore(self, session: str | None, tokens: Sequence[int], *, tenant: str | None = None) -> "Turn":

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
-use crate::inspect::{Overview, SessionStory};
+use crate::inspect::{Description, Overview, SessionStory};
 
 /// What an operator can ask to see.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +12,10 @@ pub enum InspectRequest {
     Overview,
     /// One session.
     Session(SessionId),
+    /// Tells this node what a namespace stands for.
+    Describe(crate::Namespace, Description),
+    /// What engines have lately told any node of their namespaces.
+    Descriptions,
 }
 
 /// The answer to an [`InspectRequest`].
@@ -21,4 +25,8 @@ pub enum InspectResponse {
     Overview(Overview),
     /// One session.
     Session(SessionStory),
+    /// The description is noted.
+    Noted,
+    /// Each with its namespace, which has no tenant.
+    Descriptions(std::collections::BTreeMap<String, Description>),
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
-use crate::{Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRules};
+use crate::{ByteHours, Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRules};
 
 /// What an operator can ask.
 ///
@@ -33,7 +33,7 @@ pub enum OperatorRequest {
     MoreSessions(Option<Namespace>, Unlisted),
     /// Lets a draining node make others evict from their drives, until it restarts or its drain is undone.
     AcceptEvictions(Name),
-    /// Answers every tenant that holds anything or has rules.
+    /// Answers every tenant that has held anything or has rules.
     Tenants,
     /// Refuses a tenant's calls until all that it has is freed.
     Erase(Tenant),
@@ -133,6 +133,8 @@ pub struct TenantInfo {
     pub memory_bytes: u64,
     /// On the drives, parity included.
     pub disk_bytes: u64,
+    /// All that it has ever held. `None` if etcd does not answer.
+    pub byte_hours: Option<ByteHours>,
     /// What has been laid down for it.
     pub rules: TenantRules,
 }
@@ -140,7 +142,7 @@ pub struct TenantInfo {
 impl TenantInfo {
     /// For a tenant that has nothing.
     pub fn new(tenant: Tenant) -> Self {
-        Self { tenant, memory_bytes: 0, disk_bytes: 0, rules: TenantRules::default() }
+        Self { tenant, memory_bytes: 0, disk_bytes: 0, byte_hours: None, rules: TenantRules::default() }
     }
 }
 

@@ -66,7 +66,9 @@ impl Bridge {
                     }
                     Question::Inspect(request, reply) => {
                         let inspector = inspector.clone();
-                        spawn_local(async move { drop(reply.send(inspector.serve(request).await)) });
+                        spawn_local(async move {
+                            drop(inspector.serve(request).await.map(|it| reply.send(it).ok()))
+                        });
                     }
                 }
             }
@@ -113,6 +115,9 @@ impl Bridge {
         let json = match self.ask(|reply| Question::Inspect(request, reply), SURVEY_TIMEOUT).await? {
             InspectResponse::Overview(overview) => serde_json::to_vec(&overview),
             InspectResponse::Session(story) => serde_json::to_vec(&story),
+            InspectResponse::Noted | InspectResponse::Descriptions(_) => {
+                unreachable!("no path asks for these")
+            }
         };
         Ok(json.expect("views are plain data").into())
     }

@@ -9,6 +9,7 @@ use tensorkeel_core::engine::{KeyRequest, PinId, Request, Response, SessionReque
 use tensorkeel_core::inspect::Hits;
 use tensorkeel_core::{Namespace, Result};
 
+use super::descriptions::Descriptions;
 use crate::engines::Engine;
 
 /// Engines choose namespaces, so the least recently used is dropped at this many.
@@ -84,12 +85,12 @@ impl HitCounter {
         counts.iter_mut().zip(engine.take_origins(view)).for_each(|(count, more)| *count += more);
     }
 
-    pub(crate) fn by_namespace(&self) -> BTreeMap<Namespace, Hits> {
+    pub(super) fn by_namespace(&self, descriptions: &Descriptions) -> BTreeMap<Namespace, Hits> {
         let hits = |namespace: &Namespace, blocks: [u64; 3]| {
             let name = namespace.without_tenant();
             let (model, block_tokens) = of_adapter(name).unwrap_or((name, 0));
             Hits {
-                model: model.into(),
+                model: descriptions.model_of(namespace).map_or(model.into(), |it| it.to_string()),
                 tenant: namespace.tenant().unwrap_or_default().into(),
                 blocks,
                 tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens),
@@ -103,9 +104,9 @@ impl HitCounter {
             .collect()
     }
 
-    pub(crate) fn by_model_and_tenant(&self) -> Vec<Hits> {
+    pub(super) fn by_model_and_tenant(&self, descriptions: &Descriptions) -> Vec<Hits> {
         let mut models = BTreeMap::new();
-        let mut all = Vec::from_iter(self.by_namespace().into_values());
+        let mut all = Vec::from_iter(self.by_namespace(descriptions).into_values());
         all.sort_by_key(|it| Reverse(it.blocks.iter().sum::<u64>()));
         for (place, hits) in all.iter().enumerate() {
             let is_named = place < MAX_NAMED || hits.tenant.is_empty();

@@ -3,6 +3,7 @@
 //! It has no timer and sends nothing unless somebody asks. A peer that is silent is shown as such after a second.
 
 mod activity;
+mod descriptions;
 mod hits;
 mod overview;
 mod story;
@@ -15,9 +16,9 @@ use std::time::{Duration, SystemTime};
 pub(crate) use activity::{Activity, Counts, Kind};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse};
-use tensorkeel_core::inspect::{Event, EventKind, Hits, ReplicaView, ShardView, Vitals};
+use tensorkeel_core::inspect::{Description, Event, EventKind, Hits, ReplicaView, ShardView, Vitals};
 use tensorkeel_core::policy::{Action, Decision};
-use tensorkeel_core::{Name, Namespace, NodeId, SessionId, ShardConfig, Slot};
+use tensorkeel_core::{Name, Namespace, NodeId, Result, SessionId, ShardConfig, Slot};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_transport::Channel;
 use tokio::sync::Mutex;
@@ -43,6 +44,7 @@ const EVENTS_OF_EACH_KIND: usize = 4;
 pub(crate) struct Inspector {
     pub(crate) activity: Activity,
     pub(crate) hits: hits::HitCounter,
+    descriptions: descriptions::Descriptions,
     name: Name,
     admin: Rc<Admin>,
     weights: Rc<Weights>,
@@ -80,6 +82,7 @@ pub(crate) struct Figures {
 enum Question {
     Vitals,
     Session(SessionId),
+    Descriptions,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +91,7 @@ enum Answer {
     Vitals(Box<Vitals>, Vec<Event>, bool),
     /// How many of its first blocks are here.
     Session(u32, Vec<Event>),
+    Descriptions(BTreeMap<String, Description>),
 }
 
 impl Inspector {
@@ -102,6 +106,7 @@ impl Inspector {
         let this = Rc::new(Self {
             activity,
             hits,
+            descriptions: Default::default(),
             name,
             admin,
             weights,
@@ -116,11 +121,25 @@ impl Inspector {
         this
     }
 
-    pub(crate) async fn serve(&self, request: InspectRequest) -> InspectResponse {
-        match request {
+    pub(crate) async fn serve(&self, request: InspectRequest) -> Result<InspectResponse> {
+        Ok(match request {
             InspectRequest::Overview => InspectResponse::Overview(self.overview().await),
             InspectRequest::Session(session) => InspectResponse::Session(self.story(session).await),
-        }
+            InspectRequest::Describe(namespace, description) => {
+                self.descriptions.insert(&namespace, description)?;
+                InspectResponse::Noted
+            }
+            InspectRequest::Descriptions => {
+                let answers = self.ask(&self.members(), Question::Descriptions).await.into_iter();
+                let told = answers
+                    .filter_map(|it| if let Answer::Descriptions(all) = it? { Some(all) } else { None });
+                InspectResponse::Descriptions(told.flatten().collect())
+            }
+        })
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        self.admin.directory.machine().topology().members().map(|it| it.id).collect()
     }
 
     pub(crate) fn figures(&self) -> Figures {
@@ -134,7 +153,7 @@ impl Inspector {
         Figures {
             status: self.admin.status(),
             counts: self.activity.counts(),
-            hits: self.hits.by_namespace(),
+            hits: self.hits.by_namespace(&self.descriptions),
             lost_key_blocks: self.admin.directory.history().lost_key_blocks(),
             replicas: self.weights.replicas(),
             draining: topology.member(me.key).is_some_and(|member| member.draining),
@@ -179,6 +198,7 @@ impl Inspector {
             Question::Vitals => {
                 Answer::Vitals(Box::new(self.vitals()), events(None), !self.admin.saves.disk().is_hung())
             }
+            Question::Descriptions => Answer::Descriptions(self.descriptions.in_use()),
             Question::Session(id) => Answer::Session(self.admin.sessions.blocks_here(id), events(Some(id))),
         }
     }
@@ -201,7 +221,7 @@ impl Inspector {
                 .iter()
                 .map(|it| it.missed + it.shed)
                 .sum(),
-            hits: self.hits.by_model_and_tenant(),
+            hits: self.hits.by_model_and_tenant(&self.descriptions),
             turn_waits: counts.turn_waits,
             replicas: self.weights.replicas(),
         }

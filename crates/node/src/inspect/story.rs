@@ -1,9 +1,10 @@
 //! Explains one session. Only its home, its holders and the hosts of its stripes are asked, however large the cluster is.
+//! If it does not exist, all are, since any of them may have ended it.
 
 use std::collections::BTreeSet;
 
 use tensorkeel_core::inspect::{CopyView, DiskView, SessionRecord, SessionStory};
-use tensorkeel_core::{ChunkRef, NodeId, SessionId};
+use tensorkeel_core::{ChunkRef, Error, NodeId, SessionId};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::Locations;
 use tokio::time::Instant;
@@ -19,7 +20,9 @@ impl Inspector {
         let mut nodes: Vec<NodeId> = record.iter().map(|session| session.home).chain(holders).collect();
         // This node may remember a session that it no longer holds, or that no longer exists.
         let (copies, me) = (nodes.len(), self.admin.links.id());
-        if !nodes.contains(&me) {
+        if matches!(record, Err(Error::Miss(_))) {
+            nodes = self.members();
+        } else if !nodes.contains(&me) {
             nodes.push(me);
         }
         let chunks = record.as_ref().map_or(&[][..], |session| &session.chunks);

@@ -28,8 +28,10 @@ impl Sessions {
         self.directory.history().note(Note::Pulled(session, from));
     }
 
-    pub(super) fn note_miss(&self, session: &SessionId, at: u32, missed: u32) {
-        if missed > 0 {
+    pub(super) fn note_miss(&self, session: &SessionId, at: u32, missed: u32, is_shed: bool) {
+        if is_shed {
+            self.directory.history().note(Note::Shed(session.clone()));
+        } else if missed > 0 {
             let asked = self
                 .holdings
                 .with_copy(session, |copy| copy.sources(at + 1).take(MAX_NAMED_HOLDERS).collect());

@@ -240,7 +240,9 @@ impl Sessions {
 
     fn pin(&self, engine: &Engine, session: &SessionId, prefix: Prefix, wanted: u32) -> Result<View> {
         let blocks = prefix.blocks;
-        prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, blocks, view.missed))
+        prefix
+            .into_view(engine, wanted)
+            .inspect(|view| self.note_miss(session, blocks, view.missed, view.shed))
     }
 
     /// The handle's blocks as far as they can be had, and how many were wanted. `arrived` sees those of each attempt.
@@ -360,6 +362,9 @@ impl Sessions {
         let owed = self.owed_links.of(session);
         let (reply, _) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
         let standing = free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home));
+        if reply.verdict == Verdict::Applied && !session.is_reserved() {
+            self.directory.history().note(crate::history::Note::Freed(session.clone()));
+        }
         if standing.is_none() {
             self.free_attached(session, reply, owed, deadline).await?;
         }

@@ -41,7 +41,7 @@ impl Sessions {
                 this.prefix_for(&waits, (&session, handle), limit..=limit, purpose, deadline, arrived).await;
             pushed.feed.end(outcome.map(|(prefix, wanted)| {
                 let missed = wanted.saturating_sub(pushed.blocks);
-                this.note_miss(&session, pushed.blocks, missed);
+                this.note_miss(&session, pushed.blocks, missed, prefix.is_shed);
                 (Missed::new(missed, prefix.is_shed), prefix.in_use.for_view())
             }));
         };

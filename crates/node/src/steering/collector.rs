@@ -22,6 +22,7 @@ use super::Rulebook;
 use super::batches::Batches;
 use crate::clock::Clock;
 use crate::directory::{Directory, News, walk};
+use crate::history::Note;
 use crate::peer_calls::Calls;
 use crate::sessions::{Hint, Sessions};
 use crate::store::Store;
@@ -305,6 +306,11 @@ impl Collector {
                 Step::Keep => break false,
             };
         };
+        if is_freed {
+            self.directory
+                .history()
+                .note(Note::Ended { session: look.id.clone(), has_expired: !look.is_emptied() });
+        }
         collector.borrow_mut().finish(self.clock.now(), look, is_freed);
         self.has_work.notify_one();
     }

@@ -105,11 +105,13 @@ impl Steering {
         );
         let tenants = Tenants {
             calls: Calls::new(links.clone(), Channel::Tenants),
+            catalog: catalog.clone(),
             directory: directory.clone(),
             sessions: sessions.clone(),
             store: store.clone(),
             rules: rules.clone(),
             writes: RefCell::default(),
+            unwritten: RefCell::default(),
         }
         .start();
         spawn_local(tenants.clone().keep_shares(links.clone()));

@@ -148,6 +148,11 @@ impl Look {
         self.record.lifetime().is_some_and(|lifetime| self.idle >= lifetime)
     }
 
+    /// Whether [`Step::Free`] was given because nothing is left, and not for its lifetime.
+    pub fn is_emptied(&self) -> bool {
+        self.progress.is_emptied
+    }
+
     /// This owner could not commit, so the holders' silence may be its own fault. That ends the look.
     pub fn was_cut_off(&mut self) -> Step {
         self.watch.silent_since = None;

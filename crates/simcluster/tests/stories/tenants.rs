@@ -279,6 +279,68 @@ fn a_retention_deletes_what_lies_idle_and_keeps_a_prefix_that_is_in_use() {
 }
 
 #[test]
+fn what_has_ended_is_explained_as_evicted_or_as_expired() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(1)).await;
+        cache(&sim, 0, "evicted").open("agent").await?.append(blocks(0..1)).await?;
+        for number in 0..40 {
+            sim.cache(0).open(&number.to_string()).await?.append(vec![block(number, 256 << 10)]).await?;
+        }
+        sim.client(0).set_tenant_retention("expired", Some(Duration::from_secs(200))).await?;
+        cache(&sim, 0, "expired").open("agent").await?.append(blocks(0..1)).await?;
+        cache(&sim, 0, "expired").put(blocks(1..2)).await?;
+
+        sim.rest(300).await;
+
+        for tenant in ["evicted", "expired"] {
+            let told = sim.client(0).explain(cache(&sim, 0, tenant).namespace().0.as_str(), "agent").await?;
+            assert!(told.record.is_none() && told.events[0].text.starts_with(tenant), "{told:?}");
+        }
+        let events = sim.client(0).overview().await?.events;
+        assert!(
+            events.iter().any(|it| it.text.starts_with("blocks by keys in ~tenant/expired/")),
+            "{events:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn byte_hours_are_counted_through_an_outage_of_etcd_and_outlast_every_node() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(3)).await;
+        // One write to etcd does not hold them all.
+        for number in 0..150 {
+            cache(&sim, number % 3, &number.to_string()).put(blocks(0..1)).await?;
+        }
+        sim.rest(30).await;
+        let held = sim.client(0).tenants().await?;
+        (0..3).for_each(|host| sim.cut_off_etcd(host));
+        sim.rest(400).await;
+        assert_eq!(info(&sim, "0").await?.byte_hours, None);
+        sim.heal();
+        sim.rest(320).await;
+        let are_counted_for = async |minutes: Range<f64>| {
+            let now = sim.client(1).tenants().await?;
+            assert_eq!((held.len(), now.len()), (150, 150));
+            for (held, used) in held.iter().zip(now.iter().map(|it| it.byte_hours.unwrap())) {
+                for (bytes, used) in [(held.memory_bytes, used.memory), (held.disk_bytes, used.disk)] {
+                    assert!(minutes.contains(&(60.0 * used as f64 / bytes as f64)), "{used} for {held:?}");
+                }
+            }
+            anyhow::Ok(())
+        };
+        are_counted_for(11.7..12.1).await?;
+
+        (0..3).for_each(|host| sim.kill(host));
+        (0..3).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+
+        are_counted_for(7.0..12.1).await
+    });
+}
+
+#[test]
 fn a_key_encrypts_new_blocks_and_earlier_ones_still_open() {
     story(async || {
         let sim = Sim::start(Shape::with_drives(4)).await;

@@ -11,6 +11,7 @@ use tensorkeel_core::inspect::{
     CopyView, DiskView, Event, EventKind, Overview, ReplicaView, SavedVersion, SessionStory,
 };
 
+use super::differences::{SplitModel, Variant, namesakes, split_models};
 use super::models::LOST_ADVICE;
 use crate::output::{Output, counted, table};
 use crate::target::{NodeTarget, SessionTarget};
@@ -29,7 +30,7 @@ pub(crate) struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Subject {
-    /// A session's home and copies, its shard's owner and token, and why it last moved or missed
+    /// A session's home and copies, its shard's owner and token, and why it last moved, missed or ended
     Session(SessionTarget),
     /// The cluster's latest misses and their causes, with sessions and by keys
     Misses,
@@ -47,11 +48,15 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     match args.subject {
         Subject::Session(target) => {
             let cache = target.cache(&client).await?;
-            output.print(&Session(client.explain(cache.namespace().0.as_str(), &target.session).await?))
+            let story = client.explain(cache.namespace().0.as_str(), &target.session).await?;
+            let namesakes =
+                if story.record.is_none() { namesakes(&client, &story.session).await? } else { Vec::new() };
+            output.print(&Session { story, namesakes })
         }
         Subject::Misses => {
             let events = client.overview().await?.events.into_iter();
-            output.print(&Misses { misses: events.filter(|it| it.kind == EventKind::Miss).collect() })
+            let misses = events.filter(|it| matches!(it.kind, EventKind::Miss | EventKind::End)).collect();
+            output.print(&Misses { misses, split_models: split_models(&client.descriptions().await?) })
         }
         Subject::Model { model, version } => {
             let (model, version) = version_name::split(&model, version.as_deref())?;
@@ -62,11 +67,16 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 #[derive(Serialize)]
-struct Session(SessionStory);
+struct Session {
+    #[serde(flatten)]
+    story: SessionStory,
+    /// Where sessions of its name are, if it does not exist.
+    namesakes: Vec<Variant>,
+}
 
 impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let SessionStory { session, shard, record, trouble, events } = &self.0;
+        let SessionStory { session, shard, record, trouble, events } = &self.story;
         writeln!(f, "{session}")?;
         trouble.iter().try_for_each(|trouble| writeln!(f, "  record     {trouble}"))?;
         if let Some(record) = record {
@@ -90,8 +100,15 @@ impl fmt::Display for Session {
                 it.shard, it.owner, it.token
             )?;
         }
+        self.namesakes.iter().try_for_each(|it| writeln!(f, "  namesake   in {it}"))?;
         if events.is_empty() {
-            return writeln!(f, "\nNone of its holders remembers a move or a miss.");
+            return match record {
+                Some(_) => writeln!(f, "\nNone of its holders remembers a move or a miss."),
+                None => writeln!(
+                    f,
+                    "\nNo node remembers it. If it does not exist, it was never stored or ended long ago."
+                ),
+            };
         }
         let rows = events.iter().map(|event| [ago(event.unix_ms), event.text.clone()]);
         writeln!(f, "\n{}", table(["WHEN", "WHAT"], rows))
@@ -101,6 +118,7 @@ impl fmt::Display for Session {
 #[derive(Serialize)]
 struct Misses {
     misses: Vec<Event>,
+    split_models: Vec<SplitModel>,
 }
 
 impl fmt::Display for Misses {
@@ -111,9 +129,10 @@ impl fmt::Display for Misses {
             true => writeln!(f, "No node remembers a miss.")?,
             false => writeln!(f, "{}\n", table(["WHEN", "SESSION", "WHAT"], rows))?,
         }
+        self.split_models.iter().try_for_each(|it| writeln!(f, "{it}"))?;
         writeln!(
             f,
-            "Keys that the directory does not list are left out. They are new, freed, or under another namespace: see `tensorkeel namespaces`."
+            "Other keys were never stored under their namespace and tenant, or were freed, or ended earlier."
         )
     }
 }

@@ -6,6 +6,7 @@ pub(crate) mod bench_share;
 pub(crate) mod certs;
 pub(crate) mod check;
 pub(crate) mod completions;
+mod differences;
 pub(crate) mod doctor;
 pub(crate) mod drain;
 pub(crate) mod explain;

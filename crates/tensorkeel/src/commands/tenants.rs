@@ -85,13 +85,17 @@ impl fmt::Display for Report {
     }
 }
 
-const HEADER: [&str; 6] = ["TENANT", "MEMORY", "DISK", "MEMORY QUOTA", "DISK QUOTA", "RETENTION"];
+const HEADER: [&str; 8] =
+    ["TENANT", "MEMORY", "DISK", "MEMORY SO FAR", "DISK SO FAR", "MEMORY QUOTA", "DISK QUOTA", "RETENTION"];
 
 fn row(info: &TenantInfo) -> [String; HEADER.len()] {
+    let hours = |bytes: Option<u64>| bytes.map_or("unknown".into(), |it| format!("{}-hours", ByteSize(it)));
     [
         format!("{}{}", info.tenant, if info.rules.is_erasing { " (being erased)" } else { "" }),
         ByteSize(info.memory_bytes).to_string(),
         ByteSize(info.disk_bytes).to_string(),
+        hours(info.byte_hours.map(|it| it.memory)),
+        hours(info.byte_hours.map(|it| it.disk)),
         info.rules.memory_quota_bytes.map_or("none".into(), |it| ByteSize(it).to_string()),
         info.rules.disk_quota_bytes.map_or("none".into(), |it| ByteSize(it).to_string()),
         info.rules.retention.map_or("none".into(), |it| humantime::format_duration(it).to_string()),

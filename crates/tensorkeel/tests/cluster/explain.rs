@@ -1,7 +1,9 @@
 //! `tensorkeel explain`, as an operator reads it.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
-use tensorkeel_client::Source;
+use tensorkeel_client::{FetchLimit, Source};
 use tensorkeel_cluster::{ClusterOptions, Disk};
 use tokio::process::Command;
 
@@ -79,6 +81,40 @@ async fn a_session_is_traced_through_an_open_a_move_and_a_loss() -> Result<()> {
     assert_eq!(caches[0].open("agent").await?.resolve().await?.missed(), 3);
     let loss = "host-0 missed 3 blocks from block 2 on: host-2 (since restarted) lost its memory";
     until_told(&cluster, 3, &args, &[loss]).await
+}
+
+#[tokio::test]
+async fn a_missed_session_was_never_stored_shed_freed_expired_or_is_in_another_namespace() -> Result<()> {
+    let cluster = Fixture::without_spares(options(3)).await?;
+    let told = async |name, facts: &[&str]| {
+        until_told(&cluster, 2, &["session", name, "-n", NAMESPACE], facts).await
+    };
+    let (cache, other) = (&cluster.caches[0], cluster.clients[1].cache("other")?.for_tenant("acme")?);
+    told("new", &["never stored"]).await?;
+
+    for name in ["freed", "expired"] {
+        cache.open(name).await?.append(blocks(0..1, BLOCK_BYTES)).await?;
+    }
+    let nothing = FetchLimit { max: Duration::ZERO, base: Duration::ZERO, per_block: Duration::ZERO };
+    assert!(cluster.caches[2].with_fetch_limit(Some(nothing)).read("freed").await?.shed());
+    told("freed", &["host-2 shed its turn or its blocks"]).await?;
+    cluster.caches[1].free("freed").await?;
+    cluster.command(0, &["sessions", "expire", "expired", "--after", "1s"]).await?;
+    told("freed", &["freed through host-1"]).await?;
+    told("expired", &["expired, at the end of a lifetime"]).await?;
+
+    other.open("new").await?.append(blocks(0..1, 100)).await?;
+    for (cache, dtype) in [(cache, "bf16"), (&other, "fp8")] {
+        cache
+            .describe("org/smol", [("cache".into(), dtype.into()), ("same".into(), "1".into())].into())
+            .await?;
+    }
+    let difference = "where cache is fp8, not bf16";
+    told("new", &["namesake   in ~tenant/acme/other", difference, "where tenant is acme, not unset"]).await?;
+    until_told(&cluster, 2, &["misses"], &["Engines of org/smol miss", difference, "expired"]).await?;
+    assert!(!explain(&cluster, 2, &["misses"]).await?.contains("where same"));
+    assert!(cache.describe("org/smol", [("long".into(), "a".repeat(1 << 16))].into()).await.is_err());
+    Ok(())
 }
 
 #[tokio::test]

@@ -153,6 +153,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.orders(scheduler_output.num_scheduled_tokens)
 
     def update_connector_output(self, connector_output: Any) -> None:
+        if failed := getattr(connector_output, "failed_recving", None):
+            self._scheduler.count("tensorkeel_failed_loads", len(failed & self._loading))
         self._loading -= connector_output.finished_recving or set()
         if sent := connector_output.finished_sending:
             # LMCache reports each request that has ended. vLLM would give away pages that we still write to.
@@ -215,10 +217,13 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def get_kv_connector_stats(self) -> metrics.Stats | None:
         # `MultiConnector` would look for our class by its name, and end if that is unknown.
         is_known = type(self).__name__ in KVConnectorFactory._registry
-        if self.role != KVConnectorRole.SCHEDULER or not is_known or self._reported == bool(self._shared):
+        if self.role != KVConnectorRole.SCHEDULER or not is_known:
             return None
-        self._reported = bool(self._shared)
-        return metrics.Stats({metrics.SHARING: int(self._reported)})
+        news = self._scheduler.take_counts()
+        if self._reported != bool(self._shared):
+            self._reported = bool(self._shared)
+            news = dict.fromkeys(metrics.COUNTERS, 0.0) | news | {metrics.SHARING: float(self._reported)}
+        return metrics.Stats(news) if news else None
 
     @classmethod
     def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> metrics.Stats:

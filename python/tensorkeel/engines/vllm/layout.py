@@ -165,6 +165,7 @@ def namespaces(
         # The picker looks for the namespaces of first ranks.
         rank="0ofany" if rank is None else f"{rank // replicas}of{parallel.world_size // replicas}",
         layout=layout | variations.of(config, specs),
+        model=str(getattr(model, "served_model_name", "")),
     )
 
 

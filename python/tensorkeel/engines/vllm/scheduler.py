@@ -39,6 +39,7 @@ class _Stay:
     preemptions: int
     handed_over: bool
     answers: list[Found] = field(default_factory=list)
+    began: float = field(default_factory=time.monotonic)
     first_to_load: int = 0
     has_run: bool = False
     saved: int = 0
@@ -52,6 +53,7 @@ class _Stay:
 class _Saving:
     stay: _Stay
     pages: list[Any]
+    count: int
     outcomes: list[bool] = field(default_factory=list)
 
 
@@ -76,6 +78,7 @@ class Scheduler:
         self._orders = Orders()
         self._rounds = Rounds(timeout)
         self._retired = False
+        self._counts: dict[str, float] = {}
         self._spanning: WeakSet[Any] = WeakSet()
         """The requests that began under other weights."""
 
@@ -83,6 +86,15 @@ class Scheduler:
     def holds_pages(self) -> bool:
         """Whether saves keep pages from being reused."""
         return bool(self._saving)
+
+    def take_counts(self) -> dict[str, float]:
+        """What the counters in `metrics` have gained since the last call."""
+        counts, self._counts = self._counts, {}
+        return counts
+
+    def count(self, name: str, more: float) -> None:
+        """Adds to one of those."""
+        self._counts[name] = self._counts.get(name, 0) + more
 
     def queued(self, request: Any) -> None:
         """The request has arrived. Its blocks are fetched while it waits for its turn."""
@@ -131,6 +143,7 @@ class Scheduler:
         }
         load = Load(stay.ticket, request.request_id, first, pages[self._groups.full][first:end], checkpoint)
         self._orders.loads.append(load)
+        self.count("tensorkeel_loaded_tokens", external_tokens)
 
     def finished(self, request: Any) -> bool:
         """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
@@ -164,6 +177,9 @@ class Scheduler:
         for found in reports.found:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)
+                if len(stay.answers) == self._workers:
+                    self.count("tensorkeel_lookups", 1)
+                    self.count("tensorkeel_lookup_seconds", time.monotonic() - stay.began)
         for number, confirmed, ends_round in reports.saved:
             if ends_round:
                 self._rounds.end()
@@ -172,8 +188,9 @@ class Scheduler:
             if len(saving.outcomes) == self._workers:
                 del self._saving[number]
                 self._manager.block_pool.free_blocks(reversed(saving.pages))
-                if not all(saving.outcomes):
-                    saving.stay.lost_a_save = True
+                is_saved = all(saving.outcomes)
+                saving.stay.lost_a_save |= not is_saved
+                self.count("tensorkeel_saved_pages" if is_saved else "tensorkeel_unsaved_pages", saving.count)
 
     def settle(self, on_workers: Callable[[list[Save]], list[Reports | None]]) -> None:
         """Lets go of every page. ``on_workers`` returns once they have done all saves, also those given."""
@@ -334,5 +351,5 @@ class Scheduler:
         self._manager.block_pool.touch(pages)
         ids = [page.block_id for page in pages]
         order = Save(stay.ticket, next(self._save_numbers), first, keys, ids, kind, self._rounds.number)
-        self._saving[order.number] = _Saving(stay, pages)
+        self._saving[order.number] = _Saving(stay, pages, len(pages))
         self._orders.saves.append(order)

@@ -61,7 +61,7 @@ class Tokens:
     def begin(self, request: Any) -> None:
         """The request is about to run."""
         # Records of a tenant would outlast its erasure, and its blocks are not announced.
-        if tenants.in_salt(request.cache_salt) is None and not tenants.is_malformed(request.cache_salt):
+        if not tenants.is_meant(request.cache_salt):
             self._running[request.request_id] = request
 
     def end(self, request: Any) -> None:

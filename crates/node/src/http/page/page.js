@@ -12,7 +12,7 @@ const MAX_ROWS = 8;
 const MAX_GRIDS = 6;
 // For how long a shard is marked after it has changed hands.
 const FRESH_MS = 15_000;
-const TONES = { move: "cool", miss: "warm", handover: "good", takeover: "bad", decision: "" };
+const TONES = { move: "cool", miss: "warm", handover: "good", takeover: "bad", decision: "", end: "", free: "" };
 
 const series = new Series();
 const owners = new Map();

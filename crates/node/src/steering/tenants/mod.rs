@@ -2,18 +2,21 @@
 
 mod erasure;
 mod quotas;
+mod usage;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
+use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::TenantInfo;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::{Name, Result, Tenant};
+use tensorkeel_core::{ByteHours, Name, Result, Tenant};
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Rulebook;
 use crate::directory::Directory;
@@ -22,26 +25,33 @@ use crate::sessions::Sessions;
 use crate::store::Store;
 
 const AT_ONCE: usize = 256;
+/// A listing goes on without the byte-hours after this long.
+const ETCD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Both ends of the questions about tenants.
 pub(crate) struct Tenants {
     pub(super) calls: Rc<Calls<Question, Vec<TenantInfo>>>,
+    pub(super) catalog: Catalog,
     pub(super) directory: Rc<Directory>,
     pub(super) sessions: Rc<Sessions>,
     pub(super) store: Rc<Store>,
     pub(super) rules: Rc<Rulebook>,
     /// How many calls are under way here that may make a record, for each tenant that has any.
     pub(super) writes: RefCell<BTreeMap<Tenant, usize>>,
+    /// What nodes have reported to this one, and etcd does not have yet.
+    pub(super) unwritten: RefCell<BTreeMap<Tenant, ByteHours>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Question {
-    /// What tenants hold on this node.
+    /// What tenants hold on this node, and the byte-hours that it has yet to write.
     Held,
     /// Adopt these rules, and if the tenant is being erased, answer once its writes have ended.
     Adopt(Tenant, Rules),
     /// Its records have been freed. Answer once nothing of it is left.
     Purge(Tenant),
+    /// Add these to the totals.
+    Count(BTreeMap<Tenant, ByteHours>),
 }
 
 impl Tenants {
@@ -50,27 +60,44 @@ impl Tenants {
         let tenants = this.clone();
         this.calls.serve(move |question, deadline| tenants.clone().answer(question, deadline));
         spawn_local(this.clone().follow_erasures());
+        spawn_local(this.clone().report_usage());
+        spawn_local(this.clone().write_usage());
         this
     }
 
-    /// Every tenant that holds anything on the members that answer, or has rules.
+    /// Every tenant that holds anything on the members that answer, or has rules or byte-hours.
     pub(super) async fn list(&self, deadline: Instant) -> Result<Vec<TenantInfo>> {
         let mut all = BTreeMap::new();
         for (tenant, rules) in self.rules.current().tenants {
             entry(&mut all, tenant).rules = rules;
         }
+        // First, so that what is written meanwhile does not count twice.
+        let patience = ETCD_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 3);
+        let mut usage = timeout(patience, self.catalog.usage()).await.ok().and_then(|it| it.ok());
         let answers = self.ask_all(Question::Held, deadline).await;
         for held in answers.into_iter().filter_map(|(_, answer)| answer?.ok()).flatten() {
+            if let Some((usage, unwritten)) = usage.as_mut().zip(held.byte_hours) {
+                *usage.entry(held.tenant.clone()).or_default() += unwritten;
+            }
             let total = entry(&mut all, held.tenant);
             total.memory_bytes += held.memory_bytes;
             total.disk_bytes += held.disk_bytes;
+        }
+        if let Some(usage) = usage {
+            all.values_mut().for_each(|it| it.byte_hours = Some(ByteHours::default()));
+            set_byte_hours(&mut all, &usage);
         }
         Ok(all.into_values().collect())
     }
 
     async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<Vec<TenantInfo>> {
         match question {
-            Question::Held => return Ok(self.held().into_values().collect()),
+            Question::Held => {
+                let mut all = self.held();
+                set_byte_hours(&mut all, &self.unwritten.borrow());
+                return Ok(all.into_values().collect());
+            }
+            Question::Count(used) => self.count(used),
             Question::Adopt(tenant, rules) => self.adopt(&tenant, rules, deadline).await?,
             Question::Purge(tenant) => self.purge(&tenant, deadline).await?,
         }
@@ -104,4 +131,8 @@ impl Tenants {
 
 fn entry(all: &mut BTreeMap<Tenant, TenantInfo>, tenant: Tenant) -> &mut TenantInfo {
     all.entry(tenant.clone()).or_insert_with(|| TenantInfo::new(tenant))
+}
+
+fn set_byte_hours(all: &mut BTreeMap<Tenant, TenantInfo>, usage: &BTreeMap<Tenant, ByteHours>) {
+    usage.iter().for_each(|(tenant, used)| entry(all, tenant.clone()).byte_hours = Some(*used));
 }

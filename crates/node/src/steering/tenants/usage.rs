@@ -1,0 +1,51 @@
+//! Counts tenants' byte-hours.
+//!
+//! Each node that holds anything of a tenant tells the first shard's owner, which adds the sums to etcd's. So etcd's load
+//! does not grow with the cluster. A failure may lose some minutes of the count, and never counts any twice.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_core::{ByteHours, Slot, Tenant};
+use tokio::time::{Instant, sleep};
+
+use super::{Question, Tenants};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+const WRITE_INTERVAL: Duration = Duration::from_secs(300);
+
+impl Tenants {
+    pub(super) async fn report_usage(self: Rc<Self>) {
+        let mut last = Instant::now();
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let hours = std::mem::replace(&mut last, Instant::now()).elapsed().as_secs_f64() / 3600.0;
+            let used = BTreeMap::from_iter(self.held().into_iter().map(|(tenant, held)| {
+                let [memory, disk] =
+                    [held.memory_bytes, held.disk_bytes].map(|it| (it as f64 * hours) as u64);
+                (tenant, ByteHours { memory, disk })
+            }));
+            let owner = self.directory.machine().topology().shard_at(Slot(0)).map(|it| it.owner);
+            if let Some(owner) = owner.filter(|_| !used.is_empty()) {
+                self.calls.call(owner, Question::Count(used), last + SAMPLE_INTERVAL).await;
+            }
+        }
+    }
+
+    pub(super) fn count(&self, used: BTreeMap<Tenant, ByteHours>) {
+        let mut unwritten = self.unwritten.borrow_mut();
+        used.into_iter().for_each(|(tenant, more)| *unwritten.entry(tenant).or_default() += more);
+    }
+
+    pub(super) async fn write_usage(self: Rc<Self>) {
+        loop {
+            sleep(WRITE_INTERVAL).await;
+            let mut owed = self.unwritten.take();
+            if let Err(error) = self.catalog.add_usage(&mut owed).await {
+                tracing::warn!(%error, "tenants' byte-hours wait for the metadata store");
+                self.count(owed);
+            }
+        }
+    }
+}
