@@ -55,7 +55,7 @@ Decisions: [looking at a cluster](looking-at-a-cluster.md), [restoring the catal
 
 Decisions: [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md), [how a replay is scored](how-a-replay-is-scored.md).
 
-**What its bugs taught.** A check finds only [the faults that it injects](bugs/checks-lacked-faults.md), and [each excuse in its judge](bugs/judge-excuses-too-much.md) can hide a bug.
+**What its bugs taught.** A check finds only [the faults that it injects](bugs/checks-lacked-faults.md), and [each excuse in its judge](bugs/judge-excuses-too-much.md) can hide a bug. A test that plants damage [races with whatever mends it](bugs/scrubber-finds-a-tests-rot.md).
 
 ## Figures
 
