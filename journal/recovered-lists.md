@@ -38,7 +38,8 @@ Only the chosen design was built.
   A recovered list now has its session's key, so holders see no change at all.
 - **The home dropped its bytes before it could pass them on.** Its question from during the outage was the first that the new generation answered, with "missing". A reply from a later generation now starts the check again.
 - **One unconfirmed put cost a turn its whole list.** The search went on from 4,882 recovered blocks into those that the turn had put during the outage. A turn refuses a view with any unconfirmed block.
-  The search now ends before such a block. Why those puts were unconfirmed, 0.8 s after the shard's return, was not traced.
+  The search now ends before such a block. Those puts were bound to the lost session, which counts as unbound. But the shard's answer to a hit left that rule out.
+  So the first turn missed them, 31 times of 32 on real processes, and a sweep bound them just after it. The story had retried until it passed. `the_first_turn_long_after_a_loss_finds_what_was_put_during_the_outage` does not.
 
 ## Measured
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
+use super::attachment::binding;
 use super::shared_map::SharedMap;
 use super::{
     AttachedTo, Change, Holder, Move, Notice, Origin, Replacement, Session, SessionOp, ShardTime, Usage,
@@ -176,7 +177,7 @@ impl Edit<'_> {
             }
             SessionOp::Stands(at) if session.incarnation <= *at => {}
             SessionOp::Keeps { bound_at: at, anchor, .. }
-                if at.is_none_or(|at| session.incarnation <= at)
+                if binding(*at, self.now).is_none_or(|at| session.incarnation <= at)
                     && anchor.is_none_or(|it| it.holds_in(&session.chunks)) => {}
             SessionOp::Replace(replacement) => return self.replace(replacement),
             SessionOp::Append { epoch, at, truncate, chunks } => {

@@ -320,26 +320,33 @@ fn a_lone_backup_that_has_missed_an_erasure_recovers_nothing_of_that_tenant() {
     });
 }
 
+/// A turn on the first of the other hosts puts blocks while its shard is down. Gives its name and keys, as the hosts return.
+async fn put_during_a_loss(scene: &Scene) -> Result<(String, Vec<Key>)> {
+    let (Scene { sim, group, others, .. }, [name]) = (scene, scene.names());
+    let (cache, mut prompt) = (sim.cache(others[0]), keys(&(0..100)));
+    cache.open(&name).await?.append(blocks(0..100)).await?;
+    sim.rest(5).await;
+
+    group[..2].iter().for_each(|host| sim.kill(*host));
+    sim.rest(1).await;
+    let turn = cache.turn(&name).await?;
+    turn.resolve(&prompt[..]).await?;
+    for number in 1000..1008 {
+        if !turn.append(prompt.len() as u32, blocks(number..number + 1)).await?.is_empty() {
+            prompt.push(key(number));
+        }
+        sim.rest(1).await;
+    }
+    group[..2].iter().for_each(|host| sim.restart(*host));
+    Ok((name, prompt))
+}
+
 #[test]
 fn a_turn_finds_its_recovered_list_and_what_it_has_put_during_the_outage() {
     story(async || {
         let scene = Scene::start(with_two_parities()).await?;
-        let (Scene { sim, group, others, .. }, [name]) = (&scene, scene.names());
-        let (cache, mut prompt) = (sim.cache(others[0]), keys(&(0..100)));
-        cache.open(&name).await?.append(blocks(0..100)).await?;
-        sim.rest(5).await;
-
-        group[..2].iter().for_each(|host| sim.kill(*host));
-        sim.rest(1).await;
-        let turn = cache.turn(&name).await?;
-        turn.resolve(&prompt[..]).await?;
-        for number in 1000..1008 {
-            if !turn.append(prompt.len() as u32, blocks(number..number + 1)).await?.is_empty() {
-                prompt.push(key(number));
-            }
-            sim.rest(1).await;
-        }
-        group[..2].iter().for_each(|host| sim.restart(*host));
+        let (name, prompt) = put_during_a_loss(&scene).await?;
+        let (sim, cache) = (&scene.sim, scene.sim.cache(scene.others[0]));
 
         sim.eventually(async || {
             let turn = cache.turn(&name).await?;
@@ -350,6 +357,21 @@ fn a_turn_finds_its_recovered_list_and_what_it_has_put_during_the_outage() {
         })
         .await?;
         assert_eq!(cache.read(&name).await?.len() as usize, prompt.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn the_first_turn_long_after_a_loss_finds_what_was_put_during_the_outage() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let (name, prompt) = put_during_a_loss(&scene).await?;
+        scene.sim.rest(20).await;
+
+        let turn = scene.sim.cache(scene.others[0]).turn(&name).await?;
+
+        assert!(prompt.len() > 100);
+        assert_eq!(turn.resolve(&prompt[..]).await?.len() as usize, prompt.len());
         Ok(())
     });
 }
