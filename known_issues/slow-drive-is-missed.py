@@ -3,8 +3,8 @@
 docs/semantics.md: the bytes "are missed when every node that had them has died, is silent for half a second
 [...], or has evicted them."
 
-One host writes a session to a drive of 1 MB/s, and evicts it from memory. It is read with a timeout of 30 s
-and no fetch limit. A pull of fragments is given up after 2 s and the time that it needs at 10 MB/s at most
+One host writes one chunk to a drive of 1 MB/s, and evicts it from memory. It is read with a timeout of 30 s
+and no fetch limit. A pull that has brought no fragment is given up after 2 s and its time at 10 MB/s at most
 (`TIMEOUT_TICKS` in crates/protocol/src/disk/reads.rs). The control has a faster drive.
 """
 
@@ -20,9 +20,8 @@ def run(rate):
     options = {"memory": f"{MEMORY_MIB}MiB", "disk": "256MiB", "disk_rate": rate, "metadata_members": 1}
     with tk.LocalCluster(hosts=1, binary=BINARY, **options) as cluster:
         session = cluster.connect(0).cache(NAMESPACE).open("agent")
-        for index in range(BLOCKS):
-            append(session, "agent", [index])
-            written(cluster, 0)
+        append(session, "agent", range(BLOCKS))
+        written(cluster, 0)
         push_out(cluster, 0, MEMORY_MIB)
         return BLOCKS - readable(cluster, 0, "agent")
 

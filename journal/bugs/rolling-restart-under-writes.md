@@ -34,5 +34,16 @@ A host that returns with empty drives is not ready until it has all of the other
 Its story, `one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_that_takes`, showed a second fault: 1 of 60 chunks had been copied after 33 s.
 The reconciler read sixteen at once, they shared the slow drive, and all timed out together, again and again. It now starts with two, adds one for each that is quick, and takes one away for each that is slow.
 
-**It still misses on very slow drives.** At 2 MB/s, with a debugging build on a busy machine, two runs of three missed the session. The read takes 1.5 s when the drives are calm, took 2.2 s in the run that passed, and gave up after 2.7 s in one that failed.
-The returned host has the chunks cut anew at that moment, on the same drives. So the likely cause is [the limit of 2 s on a read](slow-drive-is-missed.md), and no loss of fragments. They were counted only in the run that passed.
+**It still missed on very slow drives.** At 2 MB/s the session's two holders need 2.1 s, and [a read was given 2.4 s](slow-drive-is-missed.md). No fragment was lost: a later read got all blocks.
+The first guess was that cutting anew took the drives' time. But the returned host had no fragment yet, and every slow read began with megabytes of urgent writes under way. Those give all of a drive's work precedence.
+
+It took two changes. A pull earns time with each fragment. And under a cap, work with precedence yields to a turn's read that has taken half a second, so that the first fragment comes in time.
+
+| change | simulated seeds that miss | real runs that miss, on a busy machine |
+|---|---|---|
+| neither | | 3 of 3 |
+| yielding alone | 12 of 12 | |
+| earning alone | 11 of 12 | 3 of 22 |
+| both | 0 of 12 | 0 of 40 |
+
+The story is `a_rolling_restart_misses_nothing_that_was_written_during_it`. With half its memory, all of that taken by writes under way, the read ends in `Full` where it used to miss.

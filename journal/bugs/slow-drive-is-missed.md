@@ -1,4 +1,4 @@
-# Blocks on a slow drive are missed (open)
+# Blocks on a slow drive are missed (narrowed)
 
 **How it shows.** Four blocks of 1 MiB are only on a drive of 1 MB/s. A read with a timeout of 30 s and no fetch limit misses them after about 3 s.
 `docs/semantics.md` allows a miss only if the holders have died, are silent or have evicted the bytes.
@@ -29,6 +29,19 @@ A long timeout does not show a wish to wait, since 30 s is the default. So every
 - Each fragment that arrives could restart its holder's time. That would pass the script and not fix the bug: the pulls of a longer session share the drive, so that none ends a fragment within 2 s.
 - A node could wait only while it has no other read. A second caller would then bring the miss back, and readers on several nodes would still wait in vain.
 
-**Test.** `known_issues/slow-drive-is-missed.py`.
+**Narrowed.** A pull can measure its own share of the drive, whoever else reads. Each fragment that arrives now earns its share of 8 s more, if one of the pull's chunks is still wanted.
+So only a pull that is on course to end within about 10 s is waited for. These are single simulated runs with that drive, and sessions of four chunks of 1 MiB:
 
-**Cost.** None, since nothing was kept.
+| readers | outcome |
+|---|---|
+| one | all blocks after 4.2 s |
+| two | all blocks after 8.4 s |
+| three | three misses after 5.3 s |
+| ten at once | misses after 2.7 s, and after 5.2 s in another scene |
+| ten, half a second apart | ten misses within 3.2 s |
+
+**Tests.** `stories/slow_drives.rs`. The old script passes. It now appends its blocks as one chunk, and so shows what is left.
+
+**Left.** A holder sends a fragment only once it has read and checked all of it. So one that takes over 2 s still looks like a hung drive. Reports of progress from inside a read would tell them apart, and were not built.
+
+**Cost.** Without a fetch limit, a miss on such a drive may take up to 8 s longer.

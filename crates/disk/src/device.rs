@@ -1,6 +1,6 @@
 //! All I/O on one file: paced, counted, timed, and subject to injected faults. Offsets and lengths are whole pages.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -26,6 +26,8 @@ use crate::opening::Progress;
 const MAX_OPERATION_BYTES: usize = 4 << 20;
 /// How often background work that waits for turns looks whether it has been given precedence itself.
 const PRECEDENCE_POLL: Duration = Duration::from_millis(10);
+/// Work with precedence still yields to a turn's read that has taken this long, since its reader will soon give it up.
+const LATE_READ_TIME: Duration = Duration::from_millis(500);
 /// No more operations are under way at once. A drive that hangs keeps their threads, and no others.
 const MAX_OPERATIONS: usize = 16;
 /// The most that is added to a file at once, for the same reason as above.
@@ -55,7 +57,7 @@ pub(crate) struct Device {
 #[derive(Default)]
 struct TurnReads {
     begun: u64,
-    under_way: BTreeSet<u64>,
+    under_way: BTreeMap<u64, Instant>,
 }
 
 /// See [`Device::begin_turn`].
@@ -177,7 +179,7 @@ impl Device {
         let mut turns = self.turns.lock();
         let number = turns.begun;
         turns.begun += 1;
-        turns.under_way.insert(number);
+        turns.under_way.insert(number, Instant::now());
         drop(turns);
         TurnRead { device: self, number, _hold: self.shaper.hold_for_turn() }
     }
@@ -285,8 +287,9 @@ impl Device {
             let mut turns = self.turns.lock();
             // Not for those that begin meanwhile: reads that overlap may never cease, however far they are below the cap.
             let earlier = ..turns.begun;
-            while turns.under_way.range(earlier).next().is_some()
-                && self.urgency(asked) == Urgency::Background
+            while asked == Urgency::Background
+                && let Some((_, began)) = turns.under_way.range(earlier).next()
+                && (self.urgency(asked) == Urgency::Background || began.elapsed() >= LATE_READ_TIME)
                 && !self.is_hung()
             {
                 self.turns_ended.wait_for(&mut turns, PRECEDENCE_POLL);

@@ -216,7 +216,7 @@ impl Drives {
         })
     }
 
-    /// While the result lives, all work shares the rate with turns, because an engine waits for a write. This is cheap.
+    /// While the result lives, all work shares the rate with turns that are not late, because an engine waits for a write. This is cheap.
     pub fn precedence(&self) -> impl Sized + use<> {
         Vec::from_iter(self.all().map(|drive| drive.device.precedence.clone()))
     }

@@ -16,7 +16,9 @@ use super::{Fragment, FragmentId, Locations, TICK};
 const LATE_TICKS: u32 = 4;
 /// It is given up after this many, and the time that its bytes need at the least rate. Recomputing is quicker then.
 const TIMEOUT_TICKS: u32 = 200;
-/// The same for one that every turn may pass.
+/// Each fragment that it brings earns its share of this many more. So one that is on course to end by then is waited for.
+const EARNED_TICKS: u64 = 800;
+/// As [`TIMEOUT_TICKS`], for one that every turn may pass.
 const BACKGROUND_TIMEOUT_TICKS: u32 = 3000;
 /// For how long a holder that was given up is left alone.
 const SHUN_TICKS: u32 = 300;
@@ -127,6 +129,8 @@ struct Pull {
     is_urgent: bool,
     fragments: Vec<FragmentId>,
     bytes: u64,
+    /// How many of the fragments have come.
+    arrived: usize,
     ticks: u32,
     is_late: bool,
 }
@@ -188,6 +192,11 @@ impl<B> ReadPlan<B> {
             }
             self.review(chunk.id);
         }
+    }
+
+    /// So many fragments of a pull have `arrived`, and it goes on.
+    pub fn progressed(&mut self, id: PullId, arrived: usize) {
+        self.pulls.entry(id).and_modify(|pull| pull.arrived = arrived);
     }
 
     /// A pull has ended, with the bytes of each fragment that its holder had.
@@ -253,7 +262,11 @@ impl<B> ReadPlan<B> {
                 hedged.extend(pull.fragments.iter().map(|id| id.chunk));
             }
             let timeout = if pull.is_urgent { TIMEOUT_TICKS } else { BACKGROUND_TIMEOUT_TICKS };
-            if u64::from(pull.ticks) > u64::from(timeout) + pull.bytes / self.limits.least_bytes_per_tick {
+            let allowed = u64::from(timeout) + pull.bytes / self.limits.least_bytes_per_tick;
+            let earned = EARNED_TICKS * pull.arrived as u64 / pull.fragments.len() as u64;
+            let is_needed = || pull.fragments.iter().any(|id| self.chunks.contains_key(&id.chunk));
+            let overdue = u64::from(pull.ticks).saturating_sub(allowed);
+            if overdue > earned || overdue > 0 && !is_needed() {
                 timed_out.push(pull.holder);
             }
         }
@@ -357,7 +370,15 @@ impl<B> ReadPlan<B> {
         let id = self.open.iter().copied().find(|id| self.pulls.get(id).is_some_and(fits)).unwrap_or(fresh);
         let pull = self.pulls.entry(id).or_insert_with(|| {
             self.open.push(id);
-            Pull { holder: *holder, is_urgent, fragments: Vec::new(), bytes: 0, ticks: 0, is_late: false }
+            Pull {
+                holder: *holder,
+                is_urgent,
+                fragments: Vec::new(),
+                bytes: 0,
+                arrived: 0,
+                ticks: 0,
+                is_late: false,
+            }
         });
         pull.fragments.push(FragmentId { chunk, fragment: *fragment });
         pull.bytes += wanted.fragment_bytes();

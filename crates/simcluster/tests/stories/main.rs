@@ -29,6 +29,7 @@ mod routing;
 mod scale;
 mod seats;
 mod simulator;
+mod slow_drives;
 mod states;
 mod tenants;
 mod training;

@@ -4,6 +4,8 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tensorkeel_core::{NodeId, frame};
 use tensorkeel_disk::{Contents, Pool};
@@ -56,25 +58,28 @@ impl Exchange {
         fragments: Vec<FragmentId>,
         urgency: Urgency,
     ) -> impl Future<Output = io::Result<Fragments>> + use<> {
-        self.read_in_line(from, fragments, urgency, None)
+        self.read_in_line(from, fragments, urgency, None, Arc::default())
     }
 
-    /// The same, for a long fetch that `began`.
+    /// The same, for a long fetch that `began`. It counts the fragments that have `arrived`.
     pub(super) fn read_in_line(
         &self,
         from: NodeId,
         fragments: Vec<FragmentId>,
         urgency: Urgency,
         began: Option<Began>,
+        arrived: Arc<AtomicUsize>,
     ) -> impl Future<Output = io::Result<Fragments>> + use<> {
         self.spawn(move |this, handle| {
+            let count = || _ = arrived.fetch_add(1, Relaxed);
             if from == this.me {
                 return Ok(fragments
                     .into_iter()
                     .map(|id| this.holder.read(id, urgency).map(boxed))
+                    .inspect(|_| count())
                     .collect());
             }
-            this.ask(from, fragments.len(), &Request::Read(fragments, urgency, began), urgency, handle)
+            this.ask(from, fragments.len(), &Request::Read(fragments, urgency, began), urgency, handle, count)
         })
     }
 
@@ -92,7 +97,14 @@ impl Exchange {
                     .map(|id| this.holder.read_start(id, len).map(boxed))
                     .collect());
             }
-            this.ask(from, fragments.len(), &Request::ReadStarts(fragments, len), Urgency::Turn, handle)
+            this.ask(
+                from,
+                fragments.len(),
+                &Request::ReadStarts(fragments, len),
+                Urgency::Turn,
+                handle,
+                || (),
+            )
         };
         self.spawn(read).await
     }
@@ -158,6 +170,7 @@ impl Exchange {
         request: &Request,
         urgency: Urgency,
         handle: &TransferHandle,
+        on_fragment: impl Fn(),
     ) -> io::Result<Fragments> {
         let mut stream = handle.attach(self.streams.connect(from, Service::Fragments)?)?;
         stream.send(request, Urgency::Turn)?;
@@ -167,6 +180,7 @@ impl Exchange {
         let receive = |_| {
             let len = stream.receive::<u32>(urgency)?;
             let bytes = receive_bytes(&mut stream, &self.buffers, len.into(), urgency)?;
+            on_fragment();
             Ok((len > 0).then_some(bytes))
         };
         let all = (0..count).map(receive).collect::<io::Result<_>>()?;

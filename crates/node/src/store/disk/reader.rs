@@ -6,6 +6,9 @@
 use std::cell::{Cell, RefCell};
 use std::io::{self, Read};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::inspect::Origin;
@@ -30,7 +33,8 @@ pub(super) struct Reader {
     locator: Rc<Locator>,
     exchange: Exchange,
     plan: RefCell<ReadPlan<Bytes>>,
-    pulls: RefCell<HashMap<PullId, AbortHandle>>,
+    /// Each with how many of its fragments have arrived.
+    pulls: RefCell<HashMap<PullId, (AbortHandle, Arc<AtomicUsize>)>>,
     /// The chunks in the plan that have failed once already.
     retried: RefCell<HashSet<ChunkId>>,
     ticking: Cell<bool>,
@@ -102,7 +106,7 @@ impl Reader {
                     self.pull(id, holder, fragments, urgency);
                 }
                 ReadAction::Cancel(id) => {
-                    self.pulls.borrow_mut().remove(&id).iter().for_each(AbortHandle::abort)
+                    self.pulls.borrow_mut().remove(&id).iter().for_each(|(task, _)| task.abort())
                 }
                 ReadAction::Restore(chunk, fragments) => {
                     drop(spawn_local(self.clone().restore(chunk, fragments)))
@@ -124,7 +128,8 @@ impl Reader {
 
     fn pull(self: &Rc<Self>, id: PullId, holder: NodeId, fragments: Vec<FragmentId>, urgency: Urgency) {
         let began = self.promises.began(fragments.iter().map(|it| it.chunk));
-        let (this, read) = (self.clone(), self.exchange.read_in_line(holder, fragments, urgency, began));
+        let (this, arrived) = (self.clone(), Arc::<AtomicUsize>::default());
+        let read = self.exchange.read_in_line(holder, fragments, urgency, began, arrived.clone());
         let task = spawn_local(async move {
             let pulled = read.await;
             this.pulls.borrow_mut().remove(&id);
@@ -137,7 +142,7 @@ impl Reader {
             }
             this.act();
         });
-        self.pulls.borrow_mut().insert(id, task.abort_handle());
+        self.pulls.borrow_mut().insert(id, (task.abort_handle(), arrived));
     }
 
     async fn restore(self: Rc<Self>, id: ChunkId, fragments: Vec<(Fragment, Bytes)>) {
@@ -187,6 +192,9 @@ impl Reader {
                 .into_iter()
                 .filter(|&chunk| !self.promises.is_wanted(chunk))
                 .for_each(|it| self.forget(it));
+            for (id, (_, arrived)) in &*self.pulls.borrow() {
+                self.plan.borrow_mut().progressed(*id, arrived.load(Relaxed));
+            }
             self.plan.borrow_mut().tick();
             self.act();
         }

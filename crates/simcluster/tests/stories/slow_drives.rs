@@ -1,0 +1,77 @@
+//! Reads from drives that work, and take seconds.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use tensorkeel_simcluster::{Shape, Sim, block, story};
+use tokio::time::Instant;
+
+async fn start(hosts: usize, rate: &str) -> Sim {
+    let shape = Shape { memory_bytes: 64 << 20, ..Shape::with_drives(hosts) };
+    Sim::start(shape.arg(&format!("--cache-disk-rate={rate}"))).await
+}
+
+/// Leaves sessions of so many chunks of 1 MiB on the drives, and in no memory.
+async fn store(sim: &Sim, sessions: u64, chunks: u64) -> Result<()> {
+    for number in 0..sessions * chunks {
+        let session = sim.cache(0).open(&(number / chunks).to_string()).await?;
+        session.append(vec![block(number, 1 << 20)]).await?;
+        while sim.client(0).status().await?.disk.queued_bytes > 0 {
+            sim.rest(1).await;
+        }
+    }
+    let hosts = sim.running();
+    try_join_all(hosts.iter().map(|host| sim.terminate(*host))).await?;
+    hosts.into_iter().for_each(|host| sim.restart(host));
+    sim.ready().await
+}
+
+#[test]
+fn a_read_that_is_on_course_is_waited_for() {
+    story(async || {
+        let sim = start(1, "1MB").await;
+        store(&sim, 1, 8).await?;
+
+        assert_eq!(sim.cache(0).read("0").await?.len(), 8);
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_that_overrun_a_drive_are_missed_early() {
+    story(async || {
+        let sim = start(1, "1MB").await;
+        store(&sim, 10, 4).await?;
+
+        let began = Instant::now();
+        let views = try_join_all((0..10).map(async |it| sim.cache(0).read(&it.to_string()).await)).await?;
+
+        assert!(views.iter().any(|it| it.len() < 4));
+        assert!(began.elapsed() < Duration::from_secs(6), "{:?}", began.elapsed());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rolling_restart_misses_nothing_that_was_written_during_it() {
+    story(async || {
+        let shape = Shape { memory_bytes: 32 << 20, ..Shape::with_drives(4) };
+        let sim = Sim::start(shape.arg("--cache-disk-rate=2MB")).await;
+        sim.terminate(1).await?;
+        sim.cache(0).open("agent").await?.append(Vec::from_iter((0..8).map(|it| block(it, 1 << 20)))).await?;
+        sim.rest(5).await;
+        // It evicts the session, and leaves urgent writes under way.
+        let filler = sim.cache(0).open("filler").await?;
+        for number in 100..228 {
+            filler.append(vec![block(number, 256 << 10)]).await?;
+        }
+
+        sim.restart(1);
+        sim.ready().await?;
+        sim.terminate(2).await?;
+
+        assert_eq!(sim.cache(0).read("agent").await?.len(), 8);
+        Ok(())
+    });
+}
