@@ -87,16 +87,16 @@ def archive(rng: Random, load: float) -> Trace:
     return trace
 
 
-def estuary(rng: Random, load: float) -> Trace:
+def estuary(rng: Random, load: float, hosts: int = 1152, seconds: int = 150) -> Trace:
     """Estuary's hosts, sessions and turns, with tiny blocks."""
-    trace = Trace(1152, 64, 12 * MIB, host_disk_bytes=24 * MIB)
+    trace = Trace(hosts, 64, 12 * MIB, host_disk_bytes=24 * MIB)
     add_agents(
         rng,
         trace,
-        seconds=150,
-        sessions=60_000,
+        seconds=seconds,
+        sessions=60_000 * hosts // 1152,
         mean_blocks=2000,
-        turns_per_s=7000 * load,
+        turns_per_s=7000 * hosts / 1152 * load,
         mean_append=16,
         prompts=18,
         prompt_blocks=300,
