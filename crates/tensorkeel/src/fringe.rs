@@ -17,10 +17,13 @@ use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_node::live_bytes;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Once the body is this large, a huge page is little beside it, and mimalloc is left alone for good.
-const MAX_BODY_BYTES: usize = 32 << 20;
+/// Once the body is this large, a huge page is little beside it, and mimalloc is left alone,
+const SMALL_BODY_BYTES: usize = 32 << 20;
+/// unless bursts have left so many times the body resident.
+const MAX_BLOAT: usize = 2;
+const MAX_BODY_BYTES: usize = FRINGE_END_BYTES / MAX_BLOAT;
 /// Each thread takes pages of its own, so a node with drives spreads far beyond a small body.
-const FRINGE_END_BYTES: usize = 256 << 20;
+const FRINGE_END_BYTES: usize = 1 << 30;
 /// What even a small heap takes beyond its live bytes: the allocator's records, and a begun page in each size class.
 const OVERHEAD_BYTES: usize = 1 << 20;
 /// What is live at both ends of this is no burst.
@@ -57,9 +60,21 @@ pub(crate) fn tend() -> io::Result<()> {
     // SAFETY: it only returns a constant.
     let mapping = setting.as_ptr().addr() & !(unsafe { mi::mi_arena_min_alignment() } - 1);
     let work = move || {
-        let (mut body, mut tended) = (Body::default(), (0, Duration::ZERO));
+        let (mut body, mut tended, mut has_fringe) = (Body::default(), (0, Duration::ZERO), false);
+        let end_fringe = |edge| {
+            advise(mapping..mapping + FRINGE_END_BYTES, libc::MADV_HUGEPAGE);
+            make_huge(mapping..mapping + edge);
+        };
+        // Bursts that have bloated a heap will come again, so it is tended until it has outgrown them.
+        let mut tended_up_to = SMALL_BODY_BYTES;
         while let edge @ ..MAX_BODY_BYTES = body.follow(live_bytes() as usize) {
-            if edge != tended.0 || processor_time() >= tended.1 + MIN_WORK {
+            if edge >= tended_up_to {
+                tended_up_to = tended_up_to.max(resident_bytes() / MAX_BLOAT);
+            }
+            let had_fringe = std::mem::replace(&mut has_fringe, edge < tended_up_to);
+            if !has_fringe && had_fringe {
+                end_fringe(edge);
+            } else if has_fringe && (edge != tended.0 || processor_time() >= tended.1 + MIN_WORK) {
                 advise(mapping + edge..mapping + FRINGE_END_BYTES, libc::MADV_NOHUGEPAGE);
                 return_free_pages();
                 // That has also split any huge page of the body in which something was free.
@@ -68,10 +83,16 @@ pub(crate) fn tend() -> io::Result<()> {
             }
             thread::sleep(PERIOD);
         }
-        advise(mapping..mapping + FRINGE_END_BYTES, libc::MADV_HUGEPAGE);
-        make_huge(mapping..mapping + MAX_BODY_BYTES);
+        end_fringe(tended.0);
     };
     thread::Builder::new().name("fringe".into()).spawn(work).map(drop)
+}
+
+/// Without the arena and other mapped files.
+fn resident_bytes() -> usize {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kib = status.split_whitespace().skip_while(|word| *word != "RssAnon:").nth(1);
+    kib.and_then(|kib| kib.parse::<usize>().ok()).unwrap_or(0) << 10
 }
 
 fn processor_time() -> Duration {
