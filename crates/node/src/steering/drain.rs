@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::directory::{Directory, News};
 use crate::saves::Saves;
@@ -35,6 +36,13 @@ const SESSIONS_AT_ONCE: usize = 8;
 const MAX_TRIES: usize = 8;
 /// How many nodes share the sessions of one pass. If each session chose among all, each would make several new links.
 const FAVOURED_TARGETS: usize = 32;
+/// The hosts that leave a large cluster together spread their sessions over their share of this time, up to a limit.
+/// All at once, their moves would be several times the owners' usual load.
+const SPREAD_OF_ALL: Duration = Duration::from_secs(80);
+const MAX_SPREAD: Duration = Duration::from_secs(8);
+/// Such a host first waits to learn who else leaves. That news takes longer in a larger cluster.
+const GATHERING_PER_MEMBER: Duration = Duration::from_millis(1);
+const GATHERING: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_millis(1200);
 /// A stop takes no longer than this, apart from last copies of weights. Kubernetes allows 30 s by default.
 const STOP_TIME: Duration = Duration::from_secs(25);
 /// Nor does it wait longer than this for anything further to be handed over.
@@ -56,6 +64,8 @@ pub(crate) struct Drain {
     /// The spares here of which another node has been seen to have every chunk, during this drain.
     duplicates: RefCell<HashSet<SessionId>>,
     obstacle: RefCell<Option<String>>,
+    /// The most room that the last survey of this pass has found.
+    most_room: Cell<Option<u64>>,
 }
 
 impl Drain {
@@ -68,7 +78,7 @@ impl Drain {
         orders: Rc<Orders>,
         survey: Rc<Survey>,
     ) -> Rc<Self> {
-        let (stopping, changed, silent, duplicates, obstacle) = Default::default();
+        let (stopping, changed, silent, duplicates, obstacle, most_room) = Default::default();
         let this = Rc::new(Self {
             me,
             directory,
@@ -82,6 +92,7 @@ impl Drain {
             silent,
             duplicates,
             obstacle,
+            most_room,
         });
         let drain = this.clone();
         this.directory.listen(move |news| {
@@ -210,6 +221,28 @@ impl Drain {
             || self.directory.machine().topology().member(self.me.key).is_some_and(|me| me.draining)
     }
 
+    /// Waits until so large a `part` of a drain that `began` then is due. One that is slower anyway waits only to begin.
+    async fn pace(&self, began: Instant, part: f64) {
+        if self.directory.machine().topology().is_large() {
+            let members = self.directory.machine().topology().members().len() as u32;
+            let start = began + (GATHERING_PER_MEMBER * members).clamp(*GATHERING.start(), *GATHERING.end());
+            sleep_until(start).await;
+            sleep_until(start + self.spread().mul_f64(part)).await;
+        }
+    }
+
+    /// The part of the drain after which its shards are due. The owners that leave together differ in that, by their keys.
+    fn turn_for_shards(&self) -> f64 {
+        f64::from(self.me.key.0 as u8) / 256.0
+    }
+
+    fn spread(&self) -> Duration {
+        let machine = self.directory.machine();
+        let members = || machine.topology().members();
+        let others = members().filter(|it| it.draining && !it.silent && it.id != self.me).count();
+        MAX_SPREAD.min(SPREAD_OF_ALL * others as u32 / members().len().max(1) as u32)
+    }
+
     fn is_transient(&self, node: NodeId) -> bool {
         self.directory.machine().topology().member(node.key).is_some_and(|it| it.transient)
     }
@@ -217,9 +250,18 @@ impl Drain {
     async fn run(self: Rc<Self>) {
         loop {
             self.changed.notified().await;
+            let began = Instant::now();
             while self.is_draining() {
+                self.pace(began, 0.0).await;
                 self.silent.take();
-                let (shards, sessions) = tokio::join!(self.hand_over_shards(), self.hand_over_sessions());
+                self.most_room.take();
+                let shards = async {
+                    if !self.owned().is_empty() {
+                        self.pace(began, self.turn_for_shards()).await;
+                    }
+                    self.hand_over_shards().await
+                };
+                let (shards, sessions) = tokio::join!(shards, self.hand_over_sessions(began));
                 let failure = sessions.and(shards).err();
                 self.obstacle.replace(failure.as_ref().map(Error::to_string));
                 let is_idle = failure.is_some() || self.remains().in_memory() == 0;
@@ -261,9 +303,14 @@ impl Drain {
         join_all(handovers).await.into_iter().try_for_each(|target| target.map(drop))
     }
 
-    async fn hand_over_sessions(&self) -> Result<()> {
+    async fn hand_over_sessions(&self, began: Instant) -> Result<()> {
         let favoured = HashSet::from_iter(self.survey.targets().into_iter().take(FAVOURED_TARGETS));
-        let handovers = stream::iter(self.owed()).map(|session| self.hand_over(session, &favoured));
+        let owed = self.owed();
+        let count = owed.len() as f64;
+        let handovers = stream::iter(owed).enumerate().map(async |(number, session)| {
+            self.pace(began, number as f64 / count).await;
+            self.hand_over(session, &favoured).await
+        });
         let outcomes = handovers.buffer_unordered(SESSIONS_AT_ONCE);
         outcomes.fold(Ok(()), async |first, outcome| first.and(outcome)).await
     }
@@ -320,11 +367,18 @@ impl Drain {
 
     /// Puts first the earliest target that has ample room for `bytes`, or else the roomiest.
     async fn prefer_capacity(&self, targets: &mut [NodeId], bytes: u64) {
+        // Its sessions would soon have to leave again if it had much less left than another has.
+        let ample = |most: u64| bytes + most / 2;
+        if let (Some(most), Some(first)) = (self.most_room.get(), targets.get(..1))
+            && self.survey.ask(first).await.iter().any(|(_, room)| *room >= ample(most))
+        {
+            return;
+        }
         let rooms = self.survey.ask(targets).await;
         let Some(&(roomiest, most)) = rooms.first() else { return };
-        // Its sessions would soon have to leave again if it had much less left than another has.
+        self.most_room.set(Some(most));
         let is_ample =
-            |target: &&NodeId| rooms.iter().any(|(node, room)| node == *target && *room >= bytes + most / 2);
+            |target: &&NodeId| rooms.iter().any(|(node, room)| node == *target && *room >= ample(most));
         let best = *targets.iter().find(is_ample).unwrap_or(&roomiest);
         targets.sort_by_key(|target| *target != best);
     }

@@ -83,7 +83,12 @@ impl Shutdown {
         self.first_owners.replace(self.owners());
         self.first_unmarked.replace(BTreeSet::from_iter(self.unmarked()));
         // Without etcd it gets no mark, and its end would look like a crash. A larger cluster goes by numbers.
-        let others = self.unmarked().into_iter().chain(self.stopping.borrow().clone());
+        let mut others = self.unmarked();
+        if self.directory.machine().topology().is_large() {
+            // It has links with those already.
+            others.sort_by_key(|node| !self.first_owners.borrow().contains(node));
+        }
+        let others = others.into_iter().chain(self.stopping.borrow().clone());
         for node in others.filter(|&node| node != self.me).take(2 * MAX_ASKED) {
             let this = self.clone();
             spawn_local(async move { this.stays(node).await });
