@@ -154,7 +154,7 @@ impl Fleet {
                             .iter_mut()
                             .for_each(|node| node.handle_update(self.now, vec![], &[], &records));
                     }
-                    Action::Answer(..) | Action::Notice(_) | Action::Recheck(_) => {}
+                    Action::Answer(..) | Action::Notice(_) | Action::Recheck(_) | Action::Regrouped(_) => {}
                 }
             }
         }

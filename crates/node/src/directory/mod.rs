@@ -74,6 +74,8 @@ pub(crate) enum News {
     Notice(Notice),
     /// Notices about this shard may have been lost.
     Recheck(ShardConfig),
+    /// This shard has a new configuration under the same owner, which has lost nothing.
+    Regrouped(ShardConfig),
     /// Members have joined, restarted or been forgotten.
     Members,
     /// A member without shards has fallen silent, or is no longer so.
@@ -248,6 +250,7 @@ impl Directory {
                 }
                 Action::Notice(notice) => self.announce(&News::Notice(notice)),
                 Action::Recheck(config) => self.announce(&News::Recheck(config)),
+                Action::Regrouped(config) => self.announce(&News::Regrouped(config)),
                 Action::DeclareIntent(shards) => drop(spawn_local(self.clone().declare_intent(shards))),
                 Action::Swap(swaps) => drop(spawn_local(self.clone().swap(swaps))),
             }

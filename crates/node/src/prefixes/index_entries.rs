@@ -9,6 +9,7 @@
 //! a search that goes beyond a common prefix finds its sessions at the first key after that, and need not ask the others.
 //!
 //! A context may be forked onto every host. So through what it has inherited, a session steps from chunk to chunk.
+//! It steps through the keys of the last crowded one too, unless the lookup of that one's last key names other nodes, who do.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -72,6 +73,8 @@ struct Indexed {
 struct IndexEntry {
     uses: u32,
     is_crowded: bool,
+    /// A lookup names only others.
+    is_left_out: bool,
 }
 
 impl IndexEntries {
@@ -115,12 +118,16 @@ impl IndexEntries {
         }
     }
 
-    /// Notes that these index entries are crowded. Gives the sessions that need further ones.
-    pub(super) fn crowded(&self, keys: &[KeyId]) -> Vec<SessionId> {
+    /// Notes that these index entries are crowded, and which leave this node out. Gives the sessions that need other ones.
+    pub(super) fn crowded(&self, keys: &[(KeyId, bool)]) -> Vec<SessionId> {
         let Inner { sessions, announced, .. } = &mut *self.inner.borrow_mut();
-        let mut is_news =
-            |key| announced.get_mut(key).is_some_and(|entry| !std::mem::replace(&mut entry.is_crowded, true));
-        let keys: HashSet<_> = keys.iter().filter(|key| is_news(*key)).collect();
+        let news = |&(key, is_left_out): &(KeyId, bool)| {
+            let entry =
+                announced.get_mut(&key).filter(|it| !it.is_crowded || it.is_left_out != is_left_out)?;
+            (entry.is_crowded, entry.is_left_out) = (true, is_left_out);
+            Some(key)
+        };
+        let keys: HashSet<_> = keys.iter().filter_map(news).collect();
         if keys.is_empty() {
             return Vec::new();
         }
@@ -258,6 +265,13 @@ impl Inner {
             }
             crowded = crowded.end..copy.inherited().min(crowded.end + chunk.blocks);
         }
+        if let Some(last) = crowded.clone().skip(1).next_back().and_then(&key_at) {
+            self.acquire(*entries.push_mut(last));
+            if self.announced[&last].is_left_out {
+                return None;
+            }
+        }
+        let mut is_rare = |key| !self.acquire(*entries.push_mut(key));
         let stop = crowded.skip(1).find(|position| key_at(*position).is_none_or(&mut is_rare));
         stop.filter(|position| key_at(*position).is_none())
     }

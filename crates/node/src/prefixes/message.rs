@@ -32,8 +32,8 @@ pub(super) enum Question {
     Copied(Vec<Update>),
     /// To the owner of these keys in this epoch: each has become an index entry here, or has ceased to be one.
     IndexEntries { epoch: u64, keys: Vec<(KeyId, bool)> },
-    /// From an owner: a lookup of these index entries may not lead to you.
-    Crowded(Vec<KeyId>),
+    /// From an owner: a lookup of these index entries may not lead to you. Each says whether it now leaves you out.
+    Crowded(Vec<(KeyId, bool)>),
     /// To the home of these chunks: a new chain here keeps them too.
     Inherited(Vec<ChunkId>),
     /// Which of your sessions begin with these keys?

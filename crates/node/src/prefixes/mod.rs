@@ -34,7 +34,6 @@ mod stale;
 mod sweep;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use describer::Describer;
@@ -46,7 +45,7 @@ use matching::QuietHeads;
 use message::{Answer, Question};
 use orphans::Orphans;
 use peers::Peers;
-use prefix_index::PrefixIndex;
+use prefix_index::{Crowding, PrefixIndex};
 use publisher::Publisher;
 use recent::{RecentRanks, RecentResolves};
 use relinking::Generations;
@@ -146,7 +145,7 @@ impl Prefixes {
         let prefixes = this.clone();
         this.directory.listen(move |news| prefixes.hear(news));
         let prefixes = this.clone();
-        links.on_down(move |peer, _| prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer));
+        links.on_down(move |peer, _| prefixes.forget_nodes(|node| node == peer));
         this
     }
 
@@ -211,7 +210,9 @@ impl Prefixes {
 
     fn hear(self: &Rc<Self>, news: &News) {
         match news {
-            News::Recheck(shard) => {
+            News::Regrouped(shard) if shard.owner != self.peers.me() => self.publisher.recheck(shard),
+            // The owner itself could not read the shard while that was sealed.
+            News::Recheck(shard) | News::Regrouped(shard) => {
                 if shard.owner != self.peers.me() {
                     self.prefix_index.borrow_mut().forget_shard(shard);
                 }
@@ -232,7 +233,7 @@ impl Prefixes {
                 self.describer.may_import.notify_one();
                 self.orphans.may_have_changed.notify_one();
                 let directory = self.directory.machine();
-                self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
+                self.forget_nodes(|node| directory.topology().is_proved_dead(node));
             }
             News::Notice(_) | News::Silence => {}
         }
@@ -240,20 +241,27 @@ impl Prefixes {
 
     fn take_index_entries(&self, from: NodeId, epoch: u64, keys: Vec<(KeyId, bool)>) {
         let (mut hints, directory, mut crowded) =
-            (self.prefix_index.borrow_mut(), self.directory.machine(), BTreeMap::<_, Vec<_>>::new());
+            (self.prefix_index.borrow_mut(), self.directory.machine(), Crowding::new());
         for (key, is_entry) in keys {
             let shard = directory.topology().shard_at(key.slot());
             let has_left =
                 shard.is_some_and(|shard| shard.owner != self.peers.me() && shard.token.epoch >= epoch);
             if !is_entry || has_left {
-                hints.remove(key, from);
+                hints.remove(key, from, &mut crowded);
             } else {
-                hints
-                    .add(key, from, epoch)
-                    .into_iter()
-                    .for_each(|node| crowded.entry(node).or_default().push(key));
+                hints.add(key, from, epoch, &mut crowded);
             }
         }
+        self.tell_of(crowded);
+    }
+
+    fn forget_nodes(&self, is_lost: impl Fn(NodeId) -> bool) {
+        let mut crowded = Crowding::new();
+        self.prefix_index.borrow_mut().forget_nodes(is_lost, &mut crowded);
+        self.tell_of(crowded);
+    }
+
+    fn tell_of(&self, crowded: Crowding) {
         crowded.into_iter().for_each(|(node, keys)| self.peers.tell(node, Question::Crowded(keys)));
     }
 

@@ -21,24 +21,26 @@ struct Hint {
     epoch: u64,
 }
 
+/// What the nodes of crowded index entries have yet to hear: each such key, and whether its lookup leaves them out.
+pub(super) type Crowding = BTreeMap<NodeId, Vec<(KeyId, bool)>>;
+
 impl PrefixIndex {
-    /// Returns the nodes that have yet to hear that `key` is crowded.
-    pub(super) fn add(&mut self, key: KeyId, node: NodeId, epoch: u64) -> Vec<NodeId> {
+    pub(super) fn add(&mut self, key: KeyId, node: NodeId, epoch: u64, news: &mut Crowding) {
         let hints = self.0.entry(key).or_default();
         match hints.iter_mut().find(|hint| hint.node == node) {
             Some(known) => known.epoch = epoch,
             None => hints.push(Hint { node, epoch }),
         }
-        match hints.len().saturating_sub(MAX_NAMED) {
-            0 => Vec::new(),
-            1 => self.all(key),
-            _ => vec![node],
+        let is_news =
+            |hint: &Hint| hints.len() == MAX_NAMED + 1 || hints.len() > MAX_NAMED && hint.node == node;
+        for (place, hint) in hints.iter().enumerate().filter(|(_, hint)| is_news(hint)) {
+            news.entry(hint.node).or_default().push((key, place >= MAX_NAMED));
         }
     }
 
-    pub(super) fn remove(&mut self, key: KeyId, node: NodeId) {
+    pub(super) fn remove(&mut self, key: KeyId, node: NodeId, news: &mut Crowding) {
         if let Some(hints) = self.0.get_mut(&key) {
-            hints.retain(|hint| hint.node != node);
+            thin_out(key, hints, |it| it == node, news);
             if hints.is_empty() {
                 self.0.remove(&key);
             }
@@ -60,9 +62,9 @@ impl PrefixIndex {
         self.0.len()
     }
 
-    pub(super) fn forget_nodes(&mut self, is_lost: impl Fn(NodeId) -> bool) {
-        self.0.retain(|_, hints| {
-            hints.retain(|hint| !is_lost(hint.node));
+    pub(super) fn forget_nodes(&mut self, is_lost: impl Fn(NodeId) -> bool, news: &mut Crowding) {
+        self.0.retain(|key, hints| {
+            thin_out(*key, hints, &is_lost, news);
             !hints.is_empty()
         });
     }
@@ -74,5 +76,19 @@ impl PrefixIndex {
             hints.is_empty()
         };
         self.0.extract_if(KeyId::all_in(shard), is_emptied).for_each(drop);
+    }
+}
+
+/// Removes the hints of the nodes that are lost. Those who are named in their places are told so.
+fn thin_out(
+    key: KeyId,
+    hints: &mut SmallVec<[Hint; 1]>,
+    is_lost: impl Fn(NodeId) -> bool,
+    news: &mut Crowding,
+) {
+    let still_named = hints.iter().take(MAX_NAMED).filter(|hint| !is_lost(hint.node)).count();
+    hints.retain(|hint| !is_lost(hint.node));
+    for hint in hints.iter().take(MAX_NAMED).skip(still_named) {
+        news.entry(hint.node).or_default().push((key, false));
     }
 }

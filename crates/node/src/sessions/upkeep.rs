@@ -81,7 +81,7 @@ impl Doubts {
 impl Sessions {
     pub(super) fn hear(self: &Rc<Self>, news: &News) {
         match news {
-            News::Members | News::Silence => {}
+            News::Members | News::Silence | News::Regrouped(_) => {}
             News::Notice(notice) if notice.change == Change::Replaced => self.doubt([&notice.session]),
             News::Notice(notice) => {
                 self.holdings.copies.borrow_mut().notified(notice);

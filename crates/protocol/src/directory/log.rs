@@ -18,7 +18,7 @@ use tensorkeel_core::{NodeId, ShardConfig, Slot};
 
 use super::message::{Message, Outbox};
 use super::tail::Tail;
-use crate::state::{Command, Entry, SessionOp, ShardState, ShardTime};
+use crate::state::{Command, Entry, Notice, SessionOp, ShardState, ShardTime};
 use crate::{Safeguard, Time};
 
 /// With this many entries waiting for a backup, further requests are refused.
@@ -220,14 +220,18 @@ impl Log {
     }
 
     /// Adopts the uncommitted entries: a backup that is not sealed may yet accept them. Nobody is answered,
-    /// because they count only if the successor takes this cut.
-    pub(super) fn seal(&mut self, state: &mut ShardState, large_size: usize) -> Tail {
-        let mut tail = std::mem::take(&mut self.tail);
+    /// because they count only if the successor takes this cut. Their notices are returned for the same reason.
+    pub(super) fn seal(
+        &mut self,
+        state: &mut ShardState,
+        large_size: usize,
+    ) -> (Tail, Vec<(NodeId, Notice)>) {
+        let (mut tail, mut notices) = (std::mem::take(&mut self.tail), Vec::new());
         for entry in self.between(state.index(), self.end()) {
-            state.apply(entry, &mut |_, _| {});
+            state.apply(entry, &mut |holder, notice| notices.push((holder, notice)));
             tail.record(entry, state, large_size);
         }
-        tail
+        (tail, notices)
     }
 
     fn count(&mut self, entry: &Entry) {

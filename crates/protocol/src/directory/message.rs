@@ -139,6 +139,8 @@ pub enum Action {
     Notice(Notice),
     /// Notices about this shard may have been lost, so ask about the local copies of its sessions.
     Recheck(ShardConfig),
+    /// This shard has a new configuration under the same owner. No notice is lost by that.
+    Regrouped(ShardConfig),
 }
 
 /// Collects actions, and keeps a node's messages to itself off the network.

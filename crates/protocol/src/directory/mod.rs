@@ -623,12 +623,18 @@ impl Directory {
 
     fn learn(&mut self, now: Time, configs: &[ShardConfig]) {
         for config in configs {
+            let former = self.topology.regrouped_by(config);
             if self.topology.learn_config(config) {
+                let sealed = former.and_then(|it| self.replicas.get(it));
+                for (holder, notice) in sealed.iter().flat_map(|it| &it.unsent) {
+                    self.out.send(*holder, Message::Notice(notice.clone()));
+                }
                 self.replicas.drop_obsolete(&self.topology, self.out.transfers.large_size());
                 self.checkpoints.drop_obsolete(&self.topology);
                 self.succession.issued(config, &mut self.out);
                 self.requester.issued(now, &self.topology, config, &mut self.out);
-                self.out.act(Action::Recheck(config.clone()));
+                let news = if former.is_some() { Action::Regrouped } else { Action::Recheck };
+                self.out.act(news(config.clone()));
             }
         }
     }

@@ -71,7 +71,10 @@ impl Vacancies {
             (is_forgotten(config.owner) && (config.backups.is_empty() || backups().any(is_forgotten)))
                 .then_some((config.shard, due))
         };
-        self.lost = topology.shards().filter(|it| has_lost_its_group(it, topology)).filter_map(due).collect();
+        // Every host does this for every change, and there are fewer owners than shards.
+        let has_dead_owner = topology.owners().any(|owner| topology.is_proved_dead(owner));
+        let suspects = topology.shards().take_while(|_| has_dead_owner);
+        self.lost = suspects.filter(|it| has_lost_its_group(it, topology)).filter_map(due).collect();
         let founding = topology.members().len() >= settings.initial_hosts as usize && !topology.is_founded();
         self.founding_since = founding.then(|| self.founding_since.unwrap_or(now));
     }

@@ -15,7 +15,7 @@ use super::log::Log;
 use super::message::{Message, Outbox, ReplicaId};
 use super::tail::Tail;
 use super::transfers::Transfers;
-use crate::state::{Entry, ShardState};
+use crate::state::{Entry, Notice, ShardState};
 use crate::{Safeguard, Time};
 
 /// The most entries that a backup keeps while it waits for its owner's state.
@@ -30,6 +30,8 @@ pub(super) struct Replica {
     pub(super) is_bare: bool,
     /// What it has applied last. An owner's log has that until it is sealed.
     tail: Tail,
+    /// The notices of the entries that an owner had not committed when it sealed.
+    pub(super) unsent: Vec<(NodeId, Notice)>,
     /// The processes that its cut may list, and whose nodes were not known to be members when it was staged.
     pub(super) strangers: BTreeSet<NodeId>,
     /// The successor that has last said that it is at work, and when.
@@ -67,6 +69,7 @@ impl Replica {
             role,
             is_bare: false,
             tail: Tail::default(),
+            unsent: Vec::new(),
             strangers,
             successor: None,
             ahead: None,
@@ -161,7 +164,7 @@ impl Replica {
             Role::Backup if !Safeguard::SealWhatIsRead.is_on() => {}
             Role::Backup => self.role = Role::Sealed { since: now },
             Role::Owner(log) => {
-                self.tail = log.seal(&mut self.state, large_size);
+                (self.tail, self.unsent) = log.seal(&mut self.state, large_size);
                 self.role = Role::Sealed { since: now };
             }
         }

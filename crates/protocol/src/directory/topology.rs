@@ -188,6 +188,16 @@ impl Topology {
         self.shards().try_fold(0, next) == Some(1 << u32::BITS)
     }
 
+    /// The known configuration that `config` directly follows, if it has the same owner and slots.
+    ///
+    /// Only a successor issues its configuration, so that owner has then sealed itself and gone on from its own state.
+    pub(super) fn regrouped_by(&self, config: &ShardConfig) -> Option<ReplicaId> {
+        let lasting = |it: &ShardConfig| (it.owner, it.last, it.token.generation);
+        let former =
+            self.shard(config.shard).filter(|it| it.token.epoch.checked_add(1) == Some(config.token.epoch));
+        former.filter(|it| lasting(it) == lasting(config)).map(ReplicaId::from)
+    }
+
     /// Whether `config` has been replaced, or was an attempt that lost.
     pub(super) fn is_obsolete(&self, config: &ShardConfig) -> bool {
         self.has_replaced(config.into())

@@ -219,6 +219,7 @@ impl Host {
                 Action::Answer(id, _) if self.sweeper.answered(id) => {}
                 Action::Answer(id, reply) => self.sessions.answered(now, id, reply, out),
                 Action::Notice(notice) => self.sessions.notified(&notice, out),
+                Action::Regrouped(_) => {}
                 Action::Recheck(config) => {
                     self.sessions.recheck(|slot| config.covers(slot));
                 }
