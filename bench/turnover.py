@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Replay `estuary` while an eighth of its hosts retire at once, and print each second's waits and processor time.
+"""Replay `estuary` while an eighth of its hosts retire at once, and print each second's waits.
 
-It is the last part of `estuary-turnover` by itself, at any size. Each host has its usual load, and one in nine
-owns shards. Arguments that it does not know go to `tensorkeel bench`.
+It is the last part of `estuary-turnover` by itself, at any size. Each host has its usual load, and one in
+nine owns shards. Arguments that it does not know go to `tensorkeel bench`.
 """
 
 import argparse
