@@ -15,3 +15,7 @@ A second version did so only if the others refused connections, and a firewall's
 **Test.** `known_issues/one-death-beside-a-drained-host.py`, which is expected to fail. Undo the drain, or forget the dead host.
 
 **Cost.** None.
+
+**Why no fix is safe.** The survivor cannot tell a dead backup from one that is paused or behind a firewall. To answer, it must leave that backup's group, and acknowledge writes that the backup lacks.
+Their only other place is the drained host. But the operator has been told that this is safe to stop, and that word cannot be taken back. So each such write would rest on the survivor alone, and its crash would lose the shard.
+Both attempts failed in just this way. Three hosts of which one is drained are two hosts. `forget` the drained one, once it is stopped, to accept the risk that a cluster of two takes.

@@ -21,3 +21,7 @@ seems dead until the search has ended, which can cost a takeover or a miss.
 
 Its control, which drops packets, also misses: in 7 of 30 reads on a loaded machine. Each time the cluster had taken that host's shards, since it was cut from three of four others.
 A reader then waits only [a tenth of a second](../../docs/semantics.md), which ends before a helper is sought. That rule is in f5a7baf too.
+
+**No search closes it.** A helper's refusal proves no more than the caller's own, so only the refusals of all members would show a death. Any bounded search misses a host that only an unasked member reaches.
+A refused stream asks two helpers and a dropped one four, which is probably why the script still misses one read in three. To ask four would pass it with five hosts and not with six,
+and would add 80 ms to each fetch from a dead host. That was not built.

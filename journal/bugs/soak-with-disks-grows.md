@@ -69,3 +69,20 @@ It **failed** on resident memory (90,081, 100,825 and 111,433 KiB by thirds) and
 
 Another ran for 45 minutes on 3f6a7b38, beside other work that took the load to 640. Descriptors stood still from minute 5 to 40, at 354, 379 and 341 by thirds, and nearly all were sockets. Resident memory more than doubled when the machine first starved, and stayed there.
 It **failed**: 55,443 turns failed, and chunks and etcd's keys grew. So no soak with disks has passed.
+
+**What grew: huge pages that bursts of threads had touched.** A soak of 16 hosts had a fault every 25 s, with retirements and replacements, on a lightly optimised build and a starved machine.
+After 20 minutes one node had a live heap of 30 MiB, and 218 MiB of huge pages in the allocator's mapping. Its threads went between 30 and 130, and each takes pages of its own.
+The thread that returns the fringe of the heap had ended for good, as it did once the body reached 32 MiB. That is about where a node with these drives rests.
+
+**The third fix.** That thread now goes on, up to a body of 512 MiB. Above 32 MiB it acts only once twice the body is resident, so a heap without such bursts is left alone as before.
+
+| a node's resident MiB | minute 4 | 10 | 16 | 22 | 27 |
+|---|---|---|---|---|---|
+| before | 91 | 161 | 197 | 230 | 240 |
+| after | 89 | 101 | 95 | 94 | 88 |
+
+That is one run each, with the same seed. Its cost in processor time was not measured, and only the soak tests it.
+It does not explain the runs above, whose heaps had 20 MiB. There, as here after the fix, resident memory probably followed the number of threads, at about a megabyte each.
+
+Descriptors reached 430 by minute 5 in both runs, and stayed between 400 and 490. etcd's keys rose throughout, since the records of replaced hosts and the signatures stay for one and two hours.
+So the second soak **failed** on etcd's four figures alone. Resident memory was 95,414, 97,271 and 98,623 KiB by thirds. No turn of 575,897 failed and no block was wrong, but the starved nodes shed a tenth of the turns, and a tenth of the blocks were missed.
