@@ -275,8 +275,7 @@ impl Drive {
                 urgency,
             )?;
             let at = at + (extent.offset - pages.start) as usize;
-            let piece = self.device.layout().piece(extent.offset, &buffer[at..][..extent.bytes as usize]);
-            if !piece.is_some_and(|(header, _)| header.id() == id && header.extent(extent.offset) == extent) {
+            if !self.is_piece_of(id, extent, &buffer[at..][..extent.bytes as usize]) {
                 return Ok(None);
             }
             let contents =
@@ -290,6 +289,12 @@ impl Drive {
             }
         }
         Ok(Some(Contents { buffer, range, label }))
+    }
+
+    /// Whether the `bytes` that were read from `extent` are intact, and belong to this record.
+    pub(crate) fn is_piece_of(&self, id: RecordId, extent: Extent, bytes: &[u8]) -> bool {
+        let piece = self.device.layout().piece(extent.offset, bytes);
+        piece.is_some_and(|(header, _)| header.id() == id && header.extent(extent.offset) == extent)
     }
 
     /// Erases the removed pieces of the first segment from `first` on that has any. Returns that segment.

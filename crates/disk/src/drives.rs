@@ -26,6 +26,9 @@ use crate::{
 };
 
 const MIN_FILE_BYTES: u64 = 64 << 10;
+/// Among so many of the records that are read, neighbours are sought.
+const RECORDS_AT_ONCE: usize = 64;
+
 /// How long a write waits for one busy drive before it looks at the others again.
 const BUSY_WAIT: Duration = Duration::from_millis(5);
 
@@ -224,7 +227,30 @@ impl Drives {
     /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
     pub fn read(&self, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
         let stored = self.searched().find_map(|drive| drive.read(id, urgency).transpose()).transpose();
-        let Some(mut it) = stored? else { return Ok(None) };
+        stored?.map_or(Ok(None), |it| self.decrypted(id, it))
+    }
+
+    /// [`Self::read`] for each of `ids`, in fewer operations. Large records are read only as they are taken.
+    pub fn read_all(
+        &self,
+        ids: &[RecordId],
+        urgency: Urgency,
+    ) -> impl Iterator<Item = io::Result<Option<Contents>>> {
+        ids.chunks(RECORDS_AT_ONCE).flat_map(move |ids| {
+            let mut ready = Vec::<(RecordId, Contents)>::new();
+            ids.iter().enumerate().map(move |(at, &id)| {
+                if ready.iter().all(|(it, _)| *it != id) {
+                    ready.extend(self.all().flat_map(|drive| drive.read_neighbours(&ids[at..], urgency)));
+                }
+                match ready.iter().position(|(it, _)| *it == id) {
+                    Some(at) => self.decrypted(id, ready.swap_remove(at).1),
+                    None => self.read(id, urgency),
+                }
+            })
+        })
+    }
+
+    fn decrypted(&self, id: RecordId, mut it: Contents) -> io::Result<Option<Contents>> {
         let opener = Opener::of(self.key.as_ref(), id, &it.label)?;
         if opener.is_some_and(|opener| !opener.decrypt(&mut it.buffer[it.range.clone()])) {
             self.remove(&[id]);

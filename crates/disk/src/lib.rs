@@ -15,6 +15,7 @@ mod folder;
 mod health;
 mod index;
 mod layout;
+mod neighbours;
 mod opening;
 mod recovery;
 mod space;

@@ -164,3 +164,23 @@ fn threads_that_churn_a_nearly_full_disk_never_fail_and_leave_nothing_behind() {
     drop(drives);
     assert!(host.is_all_zeros());
 }
+
+#[test]
+fn neighbours_are_read_together_and_a_rotten_one_among_them_is_absent() {
+    let host = Host::new(1, 16 * MIB);
+    let (drives, _) = host.open();
+    let mut all = [items(0..100, 300), items(100..102, 200 * KIB), items(102..110, 300)].concat();
+    write(&drives, &all).unwrap();
+    let (rotten, absent) = (all[70], Item(999, 1));
+    host.flip_bit(host.offset_of(&rotten.contents()).unwrap());
+    all.insert(20, absent);
+    all.reverse();
+    let (ids, before) = (Vec::from_iter(all.iter().map(|it| it.id())), drives.usage().read_bytes);
+
+    let read = drives.read_all(&ids, Urgency::Turn).map(|it| it.unwrap().map(|it| it.to_vec()));
+
+    assert!(read.eq(all.iter().map(|it| (![rotten, absent].contains(it)).then(|| it.contents()))));
+    assert_eq!(drives.len_of(rotten.id()), None);
+    // A page for each small one would be over 400 KiB more than the large ones.
+    assert!(drives.usage().read_bytes - before < 550 * KIB as u64);
+}

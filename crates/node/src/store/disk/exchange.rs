@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use tensorkeel_core::{NodeId, frame};
 use tensorkeel_disk::{Contents, Pool};
@@ -20,6 +21,11 @@ use crate::store::transfer_handle::TransferHandle;
 
 /// Clearing a smaller buffer takes less time than finding one.
 const MIN_POOLED_BYTES: u64 = 64 << 10;
+/// So many fragments of up to this size share a write. Copying them apart costs less than their system calls would.
+const MAX_BUNDLED: usize = 32;
+const MAX_BUNDLED_BYTES: usize = 16 << 10;
+/// The reader must see that a slow drive is getting on.
+const MAX_SILENCE: Duration = Duration::from_millis(10);
 
 /// The way to every holder.
 #[derive(Clone)]
@@ -73,11 +79,13 @@ impl Exchange {
         self.spawn(move |this, handle| {
             let count = || _ = arrived.fetch_add(1, Relaxed);
             if from == this.me {
-                return Ok(fragments
-                    .into_iter()
-                    .map(|id| this.holder.read(id, urgency).map(boxed))
-                    .inspect(|_| count())
-                    .collect());
+                let mut all = Vec::new();
+                let keep = |contents: Option<Contents>| {
+                    all.push(contents.map(boxed));
+                    count();
+                    Ok(())
+                };
+                return this.holder.read_each(&fragments, urgency, keep).map(|()| all);
             }
             this.ask(from, fragments.len(), &Request::Read(fragments, urgency, began), urgency, handle, count)
         })
@@ -177,13 +185,24 @@ impl Exchange {
         if let Request::Read(.., began) = request {
             stream.set_began(*began);
         }
-        let receive = |_| {
-            let len = stream.receive::<u32>(urgency)?;
-            let bytes = receive_bytes(&mut stream, &self.buffers, len.into(), urgency)?;
-            on_fragment();
-            Ok((len > 0).then_some(bytes))
-        };
-        let all = (0..count).map(receive).collect::<io::Result<_>>()?;
+        let mut all = Vec::new();
+        while all.len() < count {
+            let lens: Vec<u32> = stream.receive(urgency)?;
+            if !(1..=count - all.len()).contains(&lens.len()) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            let len = lens.iter().copied().map(u64::from).sum();
+            let bundle = receive_bytes(&mut stream, &self.buffers, len, urgency)?;
+            lens.iter().for_each(|_| on_fragment());
+            if let [len] = lens[..] {
+                all.push((len > 0).then_some(bundle));
+            } else {
+                let mut rest = slice(&bundle);
+                let parts =
+                    lens.iter().map(|len| rest.split_off(..*len as usize).filter(|it| !it.is_empty()));
+                all.extend(parts.map(|part| part.map(|it| boxed(it.to_vec()))));
+            }
+        }
         self.streams.release(stream);
         Ok(all)
     }
@@ -194,11 +213,15 @@ fn serve(holder: &Holder, buffers: &Pool, stream: &mut Stream) -> io::Result<()>
     match stream.receive(Urgency::Turn)? {
         Request::Read(fragments, urgency, began) if fragments.len() <= MAX_ITEMS => {
             stream.set_began(began);
-            fragments.into_iter().try_for_each(|id| send_fragment(stream, holder.read(id, urgency), urgency))
+            let mut bundle = Bundle::new(stream, urgency);
+            holder.read_each(&fragments, urgency, |contents| bundle.push(contents))?;
+            bundle.send()
         }
-        Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => fragments
-            .into_iter()
-            .try_for_each(|id| send_fragment(stream, holder.read_start(id, len), Urgency::Turn)),
+        Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => {
+            let mut bundle = Bundle::new(stream, Urgency::Turn);
+            fragments.into_iter().try_for_each(|id| bundle.push(holder.read_start(id, len)))?;
+            bundle.send()
+        }
         Request::Write(puts, urgency, reason) if puts.len() <= MAX_ITEMS => {
             let bytes = receive_bytes(stream, buffers, bytes_in(&puts), urgency)?;
             stream.send(&holder.write(&puts, &split(&puts, slice(&bytes)), urgency, reason), urgency)
@@ -219,10 +242,39 @@ pub(super) fn split<'a>(puts: &[Put], mut bytes: &'a [u8]) -> Vec<Vec<&'a [u8]>>
     puts.iter().map(|put| Vec::from_iter(bytes.split_off(..put.stored.bytes as usize))).collect()
 }
 
-fn send_fragment(stream: &mut Stream, contents: Option<Contents>, urgency: Urgency) -> io::Result<()> {
-    let (bytes, mut len) = (contents.as_deref().unwrap_or_default(), Vec::new());
-    frame::encode(&(bytes.len() as u32), &mut len);
-    stream.write_all_vectored([&len[..], bytes], urgency)
+/// Fragments that leave in one write: their lengths, and then their bytes. A large one leaves alone.
+struct Bundle<'a> {
+    stream: &'a mut Stream,
+    urgency: Urgency,
+    fragments: Vec<Option<Contents>>,
+    last_sent: Instant,
+}
+
+impl<'a> Bundle<'a> {
+    fn new(stream: &'a mut Stream, urgency: Urgency) -> Self {
+        Self { stream, urgency, fragments: Vec::new(), last_sent: Instant::now() }
+    }
+
+    fn push(&mut self, contents: Option<Contents>) -> io::Result<()> {
+        let is_large = contents.as_ref().is_some_and(|it| it.len() > MAX_BUNDLED_BYTES);
+        if is_large {
+            self.send()?;
+        }
+        self.fragments.push(contents);
+        let is_due = self.fragments.len() == MAX_BUNDLED || self.last_sent.elapsed() >= MAX_SILENCE;
+        if is_large || is_due { self.send() } else { Ok(()) }
+    }
+
+    fn send(&mut self) -> io::Result<()> {
+        let (fragments, mut lens) = (std::mem::take(&mut self.fragments), Vec::new());
+        if fragments.is_empty() {
+            return Ok(());
+        }
+        self.last_sent = Instant::now();
+        let parts = fragments.iter().map(|it| it.as_deref().unwrap_or_default());
+        frame::encode(&Vec::from_iter(parts.clone().map(|it| it.len() as u32)), &mut lens);
+        self.stream.write_all_vectored([&lens[..]].into_iter().chain(parts), self.urgency)
+    }
 }
 
 fn boxed(bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {

@@ -1,6 +1,6 @@
 //! Brings chunks from the drives of any hosts into memory. [`ReadPlan`] decides.
 //!
-//! Each pull has a blocking thread, and so has each chunk while it is put together, verified and copied into the arena.
+//! Each pull has a blocking thread, and so has each large chunk while it is put together, verified and copied into the arena.
 //! That is how drives, links and hashing overlap. Memory is reserved between the two, since the fragments say how much.
 
 use std::cell::{Cell, RefCell};
@@ -26,6 +26,9 @@ use crate::store::FetchError;
 use crate::store::blocking::spawn_blocking;
 use crate::store::incoming::{Buffer, Outcome, describes};
 use crate::store::promises::Promises;
+
+/// Putting so small a chunk together takes about as long as waking another thread, and being woken by it.
+const MAX_INLINE_BYTES: usize = 32 << 10;
 
 /// This node's reads.
 pub(super) struct Reader {
@@ -175,6 +178,12 @@ impl Reader {
         let Some(incoming) = self.promises.reserve(id, blocks.into()).await else {
             return Some(Outcome::Full);
         };
+        if incoming.bytes() <= MAX_INLINE_BYTES {
+            let mut bytes = vec![0; incoming.bytes()];
+            return Some(
+                decoder.read_exact(&mut bytes).map_or(Outcome::Corrupt, |()| incoming.fill_from(&bytes)),
+            );
+        }
         let fill = spawn_blocking(move || incoming.fill(&mut Buffer::new(), |gap| decoder.read_exact(gap)));
         Some(fill.await.ok().and_then(Result::ok).unwrap_or(Outcome::Corrupt))
     }

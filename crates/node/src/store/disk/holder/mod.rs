@@ -207,7 +207,28 @@ impl Holder {
     /// It blocks.
     pub(super) fn read(&self, id: FragmentId, urgency: Urgency) -> Option<Contents> {
         let drives = self.drives()?;
-        let read = drives.read(record_id(id), urgency);
+        self.unless_rotten(drives, id, drives.read(record_id(id), urgency))
+    }
+
+    /// Gives `take` the outcome of [`Self::read`] for each of `ids` in turn. It blocks.
+    pub(super) fn read_each(
+        &self,
+        ids: &[FragmentId],
+        urgency: Urgency,
+        mut take: impl FnMut(Option<Contents>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Some(drives) = self.drives() else { return ids.iter().try_for_each(|_| take(None)) };
+        let records = Vec::from_iter(ids.iter().copied().map(record_id));
+        let mut reads = drives.read_all(&records, urgency).zip(ids);
+        reads.try_for_each(|(read, id)| take(self.unless_rotten(drives, *id, read)))
+    }
+
+    fn unless_rotten(
+        &self,
+        drives: &Drives,
+        id: FragmentId,
+        read: io::Result<Option<Contents>>,
+    ) -> Option<Contents> {
         let contents = read.inspect_err(|error| warn!(%error, "cannot read a fragment")).ok()?;
         if contents.is_none() {
             self.change(|inventory| {
