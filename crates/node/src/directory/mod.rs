@@ -5,6 +5,7 @@
 
 mod checkpoint_file;
 mod checkpoints;
+mod cutoffs;
 mod handovers;
 mod health;
 mod peek;
@@ -30,6 +31,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub(crate) use self::checkpoint_file::{CheckpointFile, SavedDirectory};
 pub(crate) use self::checkpoints::Checkpoints;
+use self::cutoffs::Cutoffs;
 use self::health::Health;
 pub(crate) use self::peek::Peek;
 use self::silence::Silence;
@@ -57,6 +59,7 @@ pub(crate) struct Directory {
     /// Somebody here needs to know of them.
     pub(crate) is_silence_wanted: Cell<bool>,
     round_trips: Cell<RoundTrips>,
+    cutoffs: Cutoffs,
     silence: Silence,
     health: Health,
     history: History,
@@ -98,6 +101,7 @@ impl Directory {
             silent: RefCell::default(),
             is_silence_wanted: Cell::new(false),
             round_trips: Cell::default(),
+            cutoffs: Cutoffs::default(),
             silence: Silence::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
@@ -125,6 +129,7 @@ impl Directory {
         spawn_local(this.clone().hedge());
         this.watch_silence();
         this.watch_health();
+        this.pass_cutoffs_on();
         this
     }
 

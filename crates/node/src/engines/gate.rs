@@ -111,7 +111,8 @@ impl Gate {
             let due = self.machine.borrow().poll_timeout();
             sleep_until(self.clock.instant(due)).await;
             let was_shedding = self.machine.borrow().last_served().is_some();
-            self.machine.borrow_mut().tick(self.clock.now(), directory.round_trips());
+            let exchange = |last| directory.exchange_cutoff(last);
+            self.machine.borrow_mut().tick(self.clock.now(), directory.round_trips(), exchange);
             self.wake_waiting();
             if let Some(last) = self.machine.borrow().last_served() {
                 self.outbox.push(&Answer { id: Answer::CONNECTION, result: Ok(Response::Shedding(last)) });

@@ -20,6 +20,10 @@ const RISE: f64 = 0.003;
 /// After so many of the latter in a row, each adds this much more than the last.
 const CALM_TICKS: u32 = 8;
 const SPURT: f64 = 0.008;
+/// A tick goes this part of the way to another node's share,
+const PULL: f64 = 0.2;
+/// but changes its own by at most this part. That node may be overloaded for other reasons.
+const MAX_PULL: f64 = 0.04;
 
 #[derive(Debug)]
 pub(super) struct Cutoff {
@@ -33,6 +37,16 @@ impl Cutoff {
     /// For a node that has been serving the lowest ranks first, and has reached this mean.
     pub(super) fn new(mean_served: f64) -> Self {
         Self { share: (2.0 * mean_served / f64::from(u16::MAX)).min(1.0), calm_ticks: 0 }
+    }
+
+    pub(super) fn at(last_served: Rank) -> Self {
+        Self { share: f64::from(last_served.0) / f64::from(u16::MAX), calm_ticks: 0 }
+    }
+
+    /// Takes a step towards what `another` node serves.
+    pub(super) fn approach(&mut self, another: Rank) {
+        let most = self.share * MAX_PULL;
+        self.share += ((Self::at(another).share - self.share) * PULL).clamp(-most, most);
     }
 
     pub(super) fn last_served(&self) -> Rank {

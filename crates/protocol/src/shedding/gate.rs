@@ -171,8 +171,13 @@ impl<W> Gate<W> {
         self.next_tick
     }
 
-    /// Adjusts the window and the cutoff.
-    pub fn tick(&mut self, now: Time, trips: RoundTrips) {
+    /// Adjusts the window and the cutoff. In trouble it calls `exchange` with its [`Self::last_served`], for another node's.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        trips: RoundTrips,
+        exchange: impl FnOnce(Option<Rank>) -> Option<Rank>,
+    ) {
         let due = std::mem::replace(&mut self.next_tick, now + TICK);
         if now.since(self.generation.1) >= SEAT_AGE {
             (self.generation, self.seated) = ((self.generation.0 + 1, now), [0, self.seated[0]]);
@@ -193,6 +198,14 @@ impl<W> Gate<W> {
             // The pile is as high as it will get. Holding it back would only cost the gain of working in batches.
             size => size.map(|size| size * 2),
         };
+        if (is_strained || self.cutoff.is_some() && !has_room)
+            && let Some(another) = exchange(self.last_served())
+        {
+            match &mut self.cutoff {
+                Some(cutoff) => cutoff.approach(another),
+                None => self.cutoff = self.pressure.is_standing(now).then(|| Cutoff::at(another)),
+            }
+        }
         self.shed_beyond_cutoff(now, has_room);
     }
 

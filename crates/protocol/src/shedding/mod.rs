@@ -7,8 +7,10 @@ mod backlog;
 mod cutoff;
 mod gate;
 mod pressure;
+mod reports;
 mod strain;
 
 pub use backlog::{Absent, Backlog, FetchId};
 pub use gate::{Entry, Gate, Seat, Verdict};
+pub use reports::Reports;
 pub use strain::RoundTrips;

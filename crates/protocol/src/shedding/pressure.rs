@@ -22,6 +22,8 @@ pub(super) struct Pressure {
     most_calls: usize,
     /// When there was last no room. Starved nodes answer in spurts, so the trouble is over only a period later.
     troubled: Time,
+    /// When it began.
+    began: Time,
     grown: Option<Time>,
     growths: u32,
     counted: Option<Time>,
@@ -32,7 +34,7 @@ pub(super) struct Pressure {
 impl Pressure {
     /// So many calls are under way, which may be the beginning of trouble.
     pub(super) fn new(now: Time, calls: usize) -> Self {
-        Self { most_calls: calls, troubled: now, ..Self::default() }
+        Self { most_calls: calls, troubled: now, began: now, ..Self::default() }
     }
 
     /// `calls` are those that wait and those that are under way.
@@ -40,7 +42,7 @@ impl Pressure {
         if !has_room {
             self.troubled = now;
         } else if now.since(self.troubled) >= PERIOD {
-            *self = Self::new(self.troubled, calls);
+            *self = Self { troubled: self.troubled, ..Self::new(now, calls) };
         }
         if calls < self.most_calls + if self.grown.is_some() { 1 } else { FIRST_GROWTH } {
             return;
@@ -57,6 +59,11 @@ impl Pressure {
 
     pub(super) fn is_growing(&self, now: Time) -> bool {
         self.grown.is_some_and(|grown| now.since(grown) < GROWING_FOR)
+    }
+
+    /// Whether there has been no room for so long that a burst would have been told from lasting overload.
+    pub(super) fn is_standing(&self, now: Time) -> bool {
+        now.since(self.began) >= PERIOD * (LASTING_GROWTHS - 1)
     }
 
     pub(super) fn is_lasting(&self, now: Time) -> bool {

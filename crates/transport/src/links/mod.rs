@@ -99,6 +99,8 @@ pub enum Channel {
     Spares,
     /// Requests to take over a shard or a session.
     Orders,
+    /// Which conversations overloaded nodes serve.
+    Cutoffs,
     /// Questions on behalf of an operator who is looking.
     Inspect,
     /// Declaring replicas of weights on other nodes.

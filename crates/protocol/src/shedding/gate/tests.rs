@@ -18,6 +18,8 @@ struct Model {
     /// and how late timers are.
     lag: Duration,
     is_paused: bool,
+    /// What another node serves.
+    another: Option<Rank>,
     last_rank: u16,
     waits: Vec<Duration>,
     shed: Vec<Rank>,
@@ -39,6 +41,7 @@ impl Model {
             least,
             lag,
             is_paused,
+            another: None,
             last_rank,
             waits,
             shed,
@@ -59,7 +62,7 @@ impl Model {
                 self.gate.leave(seat);
             }
             if self.is_ticking && self.now >= self.gate.poll_timeout() + self.lag {
-                self.gate.tick(self.now, self.trips);
+                self.gate.tick(self.now, self.trips, |_| self.another);
                 self.is_ticking = !self.gate.is_idle();
             }
             while let Some(((rank, came), verdict)) = self.gate.poll_verdict() {
@@ -215,4 +218,32 @@ fn a_call_that_is_stuck_gives_up_its_seat() {
     assert!(!stuck.is_empty() && model.gate.seated() == model.under_way.len());
     stuck.into_iter().for_each(|(seat, ..)| model.gate.leave(seat));
     assert_eq!(model.gate.seated(), model.under_way.len());
+}
+
+#[test]
+fn a_standing_pile_is_shed_once_another_node_sheds() {
+    let mut model = Model::new();
+    let all_sessions_wait = |model: &Model| 300_usize.saturating_sub(model.calls()).min(10);
+    model.run(5000, all_sessions_wait);
+    assert!(model.shed.is_empty());
+
+    model.another = Some(Rank(20_000));
+    model.run(200, all_sessions_wait);
+
+    assert!(model.gate.last_served().is_some_and(|last| (15_000..25_000).contains(&last.0)));
+}
+
+#[test]
+fn another_nodes_overload_sheds_no_burst_and_keeps_nobody_shedding() {
+    let mut model = Model { another: Some(Rank(100)), ..Model::new() };
+    model.run(500, |_| 3 * CAPACITY);
+    model.run(5000, |_| 0);
+    assert!(model.shed.is_empty());
+
+    model.run(5000, |_| 3 * CAPACITY);
+    model.run(2000, |_| 1);
+
+    model.shed.clear();
+    model.run(1000, |_| 1);
+    model.ends_without_shedding();
 }
