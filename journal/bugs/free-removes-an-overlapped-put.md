@@ -1,7 +1,5 @@
 # A free removes a put that another has run into
 
-**Still open.** `known_issues/free-removes-an-overlapped-put.py` shows it.
-
 **How it shows.** Keys 1 to 4 are put for a session on one host, and keys 0 to 2 for none on another. After the free only keys 1 and 2 are left. It costs a miss.
 
 **Found by.** An independent tester of earlier fixes.
@@ -10,7 +8,10 @@
 
 The second put loses none of its own blocks, and no block is wrong.
 
-**Weighed and not built.**
+**Fix, in part.** A [blind put](overlapping-put-not-found-at-once.md#puts-that-say-nothing-of-what-they-follow) tells the owners of all its keys anyway. They now answer with the other chains that have them, and the put detaches those that are for a session.
+It has stored its blocks by then, so a silent shard fails nothing. `a_free_leaves_a_put_that_another_host_has_run_into` tests it.
+
+An expected put asks nobody. The free then removes blocks 3 and 4, which were put for the freed session alone. The promise was narrowed to say that, since none of these would do:
 
 | considered | why not |
 |---|---|

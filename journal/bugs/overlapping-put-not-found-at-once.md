@@ -12,7 +12,19 @@
 
 **Cost.** For such a put, a message to each owner of its keys and one more round trip. It waits up to half a second for a silent owner.
 
-**Still open.** A put without `after`, or one whose host has the predecessor from a third put, cannot tell that it is overlapped: `known_issues/overlapping-put-not-found-at-once.py`.
+## Puts that say nothing of what they follow
+
+**Fix.** A *blind* put now sends its hints at once too. That is one which follows nothing known, and whose first key no search on its host has just missed.
+Doing so for every put that follows nothing had been turned down, since each conversation's first put would then wait for all owners. But an engine resolves first, and its miss shows that nobody had the key a moment ago.
+
+**Tests.** `a_put_that_begins_within_another_is_found_at_once`, and `a_put_that_follows_its_miss_waits_for_no_owner_of_its_later_keys` for the cost.
+
+## What stays, and why
+
+An expected put can still be overlapped by a writer that comes between its miss and its commit, or just before. Its later keys are then missed for up to a second. The promise now says so.
+
+No fix of that can leave ordinary turns alone. The writer knows only its own keys, and the reader cannot tell this miss from the one with which every turn ends. They meet only at an owner that one tells and the other asks.
+If a put tells the owner of every *n*th key, each search must ask about the last *n* keys that it has passed. For puts of 16 blocks that is four exchanges on each side, where there is one now.
+
 Two complete fixes were weighed and not built. Direct hints for every put are [126,000 messages a second](../chains.md#where-hints-are-kept) at Harbor.
 A search could look up the keys with the least hashes among the last 64 that it has passed, and a put announce its own such keys at once. That adds about four lookups and three messages to every turn, and makes a popular prompt's owners hot.
-Direct hints for each put that follows nothing known were weighed too. They would pass the script and leave the case of the third put. The first put of every conversation would then wait for all of its keys' owners.

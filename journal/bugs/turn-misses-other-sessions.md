@@ -1,4 +1,4 @@
-# A turn does not look in other sessions once its own has a block (open)
+# A turn does not look in other sessions once its own has a block
 
 **How it shows.** One session has 100 blocks, and another has the first of them. A turn of the second finds one block, where `cache.resolve` finds all. With an empty session it finds all too. The blocks that it gives are right.
 
@@ -18,11 +18,15 @@ These are resolves at home, of 2,000 local blocks and two new keys. Each other h
 | the slowest of those 20 | 2 ms | 511 to 522 ms |
 
 So turns that need nothing from elsewhere waited for a host that had nothing to do with them. That is worse than the miss.
-A caller who expects another session to go further can use `cache.resolve`, or a fork.
 
-**Test.** `known_issues/turn-misses-other-sessions.py`.
+**Fix.** That search costs by the prompt's length, and saves by what is missed. So a turn now makes it only if it would miss at least a fifth of its keys, after the search for put blocks.
+By the table it then costs at most 25 µs for each block that the engine would otherwise compute in 2 ms. The turn first only counts, for 100 ms at most, and fetches only if that shows more. All of it is in `client::turn::others`.
 
-**Cost.** Those blocks are computed again.
+| considered | why not |
+|---|---|
+| Owners tell a node when another shares its index entry, and only then does a turn ask | Former homes keep their entries, so every session that has moved would ask at each turn |
+| Publish every key of every session | [A fifth more for each turn](../one-index.md) |
 
-**What to try next.** All nodes of a crowded entry now [go on to a rare key](crowded-key-hides-sessions.md#the-limit-of-64-hosts). If an owner also told a node when another shares its entry,
-a turn would know without asking whether any other session can go further, and ordinary turns would pay nothing. That was not built. Publishing every key of every session would do too, for [a fifth more of each turn](../one-index.md).
+**Tests.** `a_turn_goes_on_through_another_session`, and `a_silent_host_with_the_same_prompt_delays_only_turns_that_miss_much_and_those_briefly`.
+
+**Cost.** A turn can still miss under a fifth of its prompt that another session has. Early turns, which add much to little, make one more call, and wait 100 ms for a silent host with the same prompt.

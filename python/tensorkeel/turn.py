@@ -26,6 +26,7 @@ class Turn(TurnHandle):
         """The longest prefix of ``keys`` that can be had, pinned in local memory.
 
         It comes from the session, as far as that has these keys, and then from whatever else has them.
+        Other sessions are searched only if at least a fifth of the keys would otherwise be missed.
         With ``at_least`` it may return once that many are local. For the rest, repeat the call.
         """
         return Blocks(self._native.resolve(keys, at_least, verify, timeout).wait())

@@ -81,6 +81,19 @@ impl Blocks {
         Self::of_sources(connection.clone(), namespace.clone(), self.0.part, view, vec![self.clone()])
     }
 
+    /// These blocks without their first `count`.
+    pub(crate) fn after(&self, mut count: u32) -> Self {
+        let Pinned { connection, namespace, view, .. } = &*self.0;
+        let spans = view.spans.iter().filter_map(|&span| {
+            let skipped = span.blocks.min(count);
+            count -= skipped;
+            let (first, blocks) = (span.first + skipped, span.blocks - skipped);
+            (blocks > 0).then_some(Span { first, blocks, ..span })
+        });
+        let view = View { spans: spans.collect(), ..*view };
+        Self::of_sources(connection.clone(), namespace.clone(), self.0.part, view, vec![self.clone()])
+    }
+
     /// No blocks and no pin, with these missed.
     pub(crate) fn none(&self, missed: u32) -> Self {
         // No pin has this id, so its release does nothing.

@@ -86,8 +86,12 @@ impl Cache {
 
     /// How many blocks [`Self::resolve`] would give now. It moves no payload and pins nothing.
     pub async fn prefix_len(&self, keys: impl Into<KeyList>) -> Result<u32> {
-        let keys = keys.into();
-        let search = Search::PrefixLen(self.keyless_query(&keys, None)?);
+        self.prefix_len_after(keys.into(), 0).await
+    }
+
+    /// The same for a caller who has the first `known` blocks.
+    pub(crate) async fn prefix_len_after(&self, keys: KeyList, known: u32) -> Result<u32> {
+        let search = Search::PrefixLen(Query { known, ..self.keyless_query(&keys, None)? });
         let (_, response) = UnsentSearch { search, keys }.send(&self.client).await?;
         answered!(response, Response::Count(blocks) => blocks)
     }
@@ -104,7 +108,7 @@ impl Cache {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
         let (namespace, versions) = (self.namespace().clone(), versions.map(<[_]>::to_vec));
-        Ok(Query { namespace, keys: Default::default(), versions })
+        Ok(Query { namespace, keys: Default::default(), versions, known: 0 })
     }
 }
 

@@ -153,8 +153,12 @@ mod tests {
     fn ask(lists: &mut Lists, part: Part, numbers: impl Iterator<Item = usize>) -> usize {
         let keys =
             KeyList::from(Vec::from_iter(numbers.map(|it| Key::new(it.to_string().as_bytes()).unwrap())));
-        let query =
-            Query { namespace: Namespace::new("model").unwrap(), keys: Arc::default(), versions: None };
+        let query = Query {
+            namespace: Namespace::new("model").unwrap(),
+            keys: Arc::default(),
+            versions: None,
+            known: 0,
+        };
         let (search, all) = (Search::PrefixLen(query), Vec::from_iter(keys.run_digests(None)));
         let mut attempt = |known: usize| {
             let (runs, rest) = (all[..known].to_vec(), keys.slice(known * RUN_KEYS..keys.len()));

@@ -3,6 +3,7 @@
 //! This is the only call that falls back. It is made of the others, and changes nothing about them: it watches the
 //! shard while an open or an append is under way, and stops waiting once the node says that the shard is down.
 
+mod others;
 mod stream;
 
 use std::fmt;
@@ -189,6 +190,7 @@ impl Turn {
     /// The longest prefix of `prompt` that can be had, pinned in local memory.
     ///
     /// It comes from the session, as far as that agrees with the prompt, and then from whatever has those keys.
+    /// Other sessions are searched only if at least a fifth of the prompt would otherwise be missed.
     pub async fn resolve(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         self.resolve_early(prompt, u32::MAX).await
     }
@@ -279,7 +281,17 @@ impl Turn {
     ) -> Result<(Blocks, Option<(u32, Vec<Blocks>)>)> {
         let Some(from) = self.switch_to_keys(&listed, prompt) else { return Ok((listed, None)) };
         match Box::pin(self.resolve_keys(prompt, from)).await {
-            Ok(rest) => Ok((listed.joined(from, &rest), Some((from, vec![rest])))),
+            Ok(rest) => {
+                let found = listed.joined(from, &rest);
+                if from > 0
+                    && !rest.shed()
+                    && let Some(more) = self.resolve_in_others(prompt, from + rest.len()).await
+                    && found.len() == from + rest.len()
+                {
+                    return Ok((found.joined(found.len(), &more), Some((from, vec![rest, more]))));
+                }
+                Ok((found, Some((from, vec![rest]))))
+            }
             // The session's own blocks may be what takes the room, and then no repeat would fare better.
             Err(Error::Full(_)) if !listed.is_empty() => {
                 Ok((listed.cut(from, prompt.blocks() - from, 0, listed.stale()), None))

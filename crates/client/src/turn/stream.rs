@@ -25,6 +25,8 @@ enum Source {
     Copies,
     /// If the session has given blocks, also an empty batch with which to end if there is no room for more.
     Keys(Stream, Option<Blocks>),
+    /// The last batch, which is from another session.
+    Other(Blocks),
     Ended,
 }
 
@@ -49,7 +51,11 @@ impl Turn {
             Some(session) => session.prefix_len(keys.clone()).await?,
             None => self.state.lock().end.as_ref().map_or(0, |(end, _)| *end).min(keys.len() as u32),
         };
-        Ok(listed + call.cache.prefix_len(keys.slice(listed as usize..keys.len())).await?)
+        let found = listed + call.cache.prefix_len(keys.slice(listed as usize..keys.len())).await?;
+        Ok(match listed {
+            0 => found,
+            _ => call.count_in_others(&keys, found).await.unwrap_or(found),
+        })
     }
 }
 
@@ -90,14 +96,25 @@ impl TurnStream {
                 if let Some(miss) = self.turn.refusal(&found, self.keys.len() as u32 - self.given) {
                     return Ok(Some(miss));
                 }
-                self.source = Source::Keys(stream, last);
-                let mut state = self.turn.state.lock();
-                let is_stale = state.session.is_none();
-                if !is_stale {
-                    state.by_keys.get_or_insert((self.given, Vec::new())).1.push(found.clone());
+                if last.is_some()
+                    && found.arriving() == 0
+                    && !found.shed()
+                    && let call = self.turn.with_timeout(left.saturating_sub(began.elapsed())).for_one_call()
+                    && let Some(more) = call.resolve_in_others(&self.keys, self.given + found.len()).await
+                {
+                    if found.is_empty() {
+                        self.by_keys(&more)
+                    } else {
+                        let batch = self.by_keys(&found.cut(found.len(), 0, more.len(), false));
+                        self.source = Source::Other(more);
+                        batch
+                    }
+                } else {
+                    self.source = Source::Keys(stream, last);
+                    self.by_keys(&found)
                 }
-                found.cut(found.len(), found.missed(), found.arriving(), is_stale)
             }
+            Source::Other(more) => self.by_keys(&more),
             Source::Ended => return Ok(None),
         };
         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
@@ -105,6 +122,16 @@ impl TurnStream {
         let last = self.given.checked_sub(1).and_then(|last| self.keys.keys_from(last as usize).next());
         self.turn.state.lock().end = last.map(|key| (self.given, key));
         Ok(Some(batch))
+    }
+
+    /// The next batch, of blocks that were `found` by their keys.
+    fn by_keys(&self, found: &Blocks) -> Blocks {
+        let mut state = self.turn.state.lock();
+        let is_stale = state.session.is_none();
+        if !is_stale {
+            state.by_keys.get_or_insert((self.given, Vec::new())).1.push(found.clone());
+        }
+        found.cut(found.len(), found.missed(), found.arriving(), is_stale)
     }
 
     fn next_keys(&self) -> KeyList {

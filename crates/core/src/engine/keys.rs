@@ -53,6 +53,8 @@ pub struct Query {
     pub keys: Arc<Vec<Key>>,
     /// One for each key, if no other will do.
     pub versions: Option<Vec<Version>>,
+    /// How many of the first keys the caller has already. A count does not look for those.
+    pub known: u32,
 }
 
 /// A search whose first keys are left out, because the node is likely to have them from an earlier one.

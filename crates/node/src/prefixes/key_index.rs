@@ -8,7 +8,7 @@
 //! that is asked to take a shard *copies* its hints first.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -123,28 +123,41 @@ impl KeyIndex {
     }
 
     /// Returns once the owners have all the hints of a put, or that takes too long. It costs a message for each owner.
+    ///
+    /// Gives the other chains that they know to have some of its keys.
     pub(super) async fn announce_keys(
         &self,
         namespace: &Namespace,
         first: Place,
         chunks: &[Chunk],
         deadline: Instant,
-    ) {
-        let by_owner = self.by_owner(hints_of(namespace, first, chunks).flatten());
+    ) -> BTreeSet<KeyId> {
+        let hints = hints_of(namespace, first, chunks).flatten();
+        let by_owner = self.by_owner(hints.filter(|hint| !self.directory.is_down(hint.key.slot())));
         let limit = ANNOUNCE_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 2);
         let batches =
             by_owner.iter().flat_map(|(owner, all)| all.chunks(MAX_BATCH).map(move |it| (*owner, it)));
-        join_all(
-            batches.map(|(owner, hints)| self.peers.ask(owner, Question::Announce(hints.to_vec()), limit)),
-        )
-        .await;
+        let asked =
+            batches.map(|(owner, hints)| self.peers.ask(owner, Question::Announce(hints.to_vec()), limit));
+        let chains = join_all(asked).await.into_iter().flat_map(|answer| match answer {
+            Ok(Answer::Overlapped(chains)) => chains,
+            _ => Vec::new(),
+        });
+        chains.collect()
     }
 
-    /// The owner's side of an announcement.
-    pub(super) fn take_announced(&self, hints: &[Hint]) {
+    /// The owner's side of an announcement. Gives the other chains of these keys.
+    pub(super) fn take_announced(&self, hints: &[Hint]) -> Vec<KeyId> {
+        let others = BTreeSet::from_iter(hints.iter().flat_map(|hint| {
+            self.get(hint.key.id())
+                .into_iter()
+                .map(|place| place.chain)
+                .filter(|chain| *chain != hint.place.chain)
+        }));
         self.pass_on(hints, |hint| Some(hint.key), Question::Announce);
         self.announced.borrow_mut()[0].extend(hints.iter().map(|hint| (hint.key, hint.place)));
         self.is_untidy.notify_one();
+        others.into_iter().collect()
     }
 
     /// Takes the hints of `shard` from its owner, which goes on sending changes for a while.

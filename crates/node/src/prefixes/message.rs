@@ -57,6 +57,8 @@ pub(super) enum Answer {
     Noted,
     /// The earliest first.
     Crowd(Vec<NodeId>),
+    /// The other chains that have some of the keys which were announced.
+    Overlapped(Vec<KeyId>),
 }
 
 /// What a shard knows of a key.

@@ -275,7 +275,7 @@ impl Prefixes {
             Question::Deliver(parcels) => self.key_index.receive(parcels),
             Question::Missed(node) => self.publisher.check_soon(node),
             Question::Restate(parcel, pairs) => self.publisher.restate_soon(parcel, pairs),
-            Question::Announce(hints) => self.key_index.take_announced(&hints),
+            Question::Announce(hints) => return Answer::Overlapped(self.key_index.take_announced(&hints)),
             Question::CopyHints(keys, first) => return self.key_index.page(from, &keys, first),
             Question::Copied(updates) => Box::pin(self.key_index.take_copied(updates)).await,
             Question::Inherited(chunks) => self.store.memory().note_duplicates(&chunks),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
+use futures::future::join_all;
 use tensorkeel_core::engine::{Attachment, Put, Rank};
 use tensorkeel_core::{
     BlockInfo, ChunkRef, Error, Key, KeyHash, KeyId, Namespace, Result, SessionId, Version,
@@ -30,6 +31,8 @@ use crate::store::Need;
 
 /// The put of a milestone outlasts the takeover of a shard.
 const MILESTONE_TIME: Duration = Duration::from_secs(10);
+/// How long a put waits for the shards of those that it has run into.
+const SHARE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A put that has met so many listings of its shard inherits nothing.
 const MAX_FENCES: u32 = 3;
 /// A put that has lost its first keys reads so many chains for the rest, the nearest first. More than one matters only where puts overlap.
@@ -39,6 +42,8 @@ const MAX_WINNERS: usize = 4;
 struct Piece<'a> {
     namespace: &'a Namespace,
     after: Option<&'a Key>,
+    /// No search here has just missed the call's first key, so its keys may well be another writer's too.
+    is_blind: bool,
     /// The first keys of the pieces that others have won, since the call began or last stored one.
     lost: &'a [KeyId],
     blocks: &'a [BlockInfo],
@@ -56,11 +61,11 @@ impl Prefixes {
         if attachment.as_ref().is_some_and(|it| it.session.namespace.tenant() != namespace.tenant()) {
             return Err(Error::Invalid("blocks can be put only for a session of their own tenant".into()));
         }
-        let rank = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
+        let (rank, is_blind) = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
         let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, 0, deadline).await?;
-        self.put_sealed(namespace, after, (blocks, chunks), (attachment, None), deadline).await
+        self.put_sealed(namespace, (after, is_blind), (blocks, chunks), (attachment, None), deadline).await
     }
 
     /// Puts a state of `session` behind its turn, so that its keys find it after a crash or a rewind.
@@ -75,7 +80,13 @@ impl Prefixes {
             let (attachment, deadline) =
                 (Attachment { session, was_opened: true }, Instant::now() + MILESTONE_TIME);
             if let Err(error) = this
-                .put_sealed(namespace, None, (blocks, chunks), (Some(attachment), Some(anchor)), deadline)
+                .put_sealed(
+                    namespace,
+                    (None, false),
+                    (blocks, chunks),
+                    (Some(attachment), Some(anchor)),
+                    deadline,
+                )
                 .await
             {
                 tracing::debug!(%error, "a state was not kept as a milestone");
@@ -86,7 +97,7 @@ impl Prefixes {
     async fn put_sealed(
         &self,
         namespace: Namespace,
-        after: Option<Key>,
+        (after, is_blind): (Option<Key>, bool),
         (blocks, chunks): (Vec<BlockInfo>, Vec<Chunk>),
         (attachment, anchor): (Option<Attachment>, Option<Anchor>),
         deadline: Instant,
@@ -105,6 +116,7 @@ impl Prefixes {
             let rest = Piece {
                 namespace: &namespace,
                 after,
+                is_blind,
                 lost: &lost,
                 blocks: &blocks[start..],
                 attachment: attachment.as_ref(),
@@ -150,23 +162,24 @@ impl Prefixes {
         Ok(versions)
     }
 
-    /// That of the conversation which these blocks continue, if its session or an earlier call here shows it.
+    /// That of the conversation which these blocks continue, if its session or an earlier call here shows it. Also
+    /// whether nothing does, so that the put [is blind](Piece::is_blind).
     fn rank_of_put(
         &self,
         namespace: &Namespace,
         after: Option<&Key>,
         blocks: &[BlockInfo],
         attachment: Option<&Attachment>,
-    ) -> Rank {
+    ) -> (Rank, bool) {
         if let Some(attachment) = attachment {
-            return Rank::of_session(&attachment.session.name);
+            return (Rank::of_session(&attachment.session.name), false);
         }
         let (mut ranks, id) = (self.ranks.borrow_mut(), |key: &Key| KeyId::of(namespace, key.as_bytes()));
         let first = blocks.first().map(|block| &block.key);
-        let rank = first.into_iter().chain(after).find_map(|key| ranks.take(id(key)));
-        let rank = rank.unwrap_or_else(|| Rank::of_keys(first.map_or(&[], std::slice::from_ref)));
+        let known = first.into_iter().chain(after).find_map(|key| ranks.take(id(key)));
+        let rank = known.unwrap_or_else(|| Rank::of_keys(first.map_or(&[], std::slice::from_ref)));
         blocks.last().into_iter().for_each(|last| ranks.insert(id(&last.key), rank));
-        rank
+        (rank, known.is_none())
     }
 
     /// Waits for the puts of this node that begin at the same key, for up to half of the time that is left.
@@ -257,8 +270,9 @@ impl Prefixes {
                         Box::pin(sessions.attach(&chain(head), to, deadline)).await;
                     }
                     // What it follows is not here, and may reach into it. A search then passes its link without a lookup.
-                    if let Some(place) = place.filter(|_| piece.after.is_some() && origin.is_none()) {
-                        Box::pin(self.key_index.announce_keys(namespace, place, new, deadline)).await;
+                    let may_overlap = piece.after.is_some() || piece.is_blind && piece.blocks.len() > 1;
+                    if let Some(place) = place.filter(|_| may_overlap && origin.is_none()) {
+                        Box::pin(self.announce(piece, place, new)).await;
                     }
                     return Ok(None);
                 }
@@ -342,6 +356,23 @@ impl Prefixes {
             };
             step = putting.replied(sessions.now(), &reply);
         }
+    }
+
+    /// Tells the owners of all keys of `piece`, which has been stored, and keeps a free from the puts that it has run into.
+    async fn announce(&self, piece: &Piece<'_>, place: Place, new: &[Chunk]) {
+        let overlapped = self.key_index.announce_keys(piece.namespace, place, new, piece.deadline).await;
+        let now = Instant::now();
+        let deadline = now + SHARE_TIMEOUT.min(piece.deadline.saturating_duration_since(now) / 2);
+        let share = async |head| {
+            let chain = SessionId::chain(piece.namespace, head);
+            if self.sessions.peek_record(&chain, deadline).await?.attached_to.is_some() {
+                self.sessions.list(&chain, deadline).await?;
+                self.sessions.share(&chain, piece.put_for.cloned(), deadline).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        // The put has its own copy of each block, so a failure loses none of them.
+        join_all(overlapped.into_iter().map(share)).await;
     }
 
     /// The chain of the block that `piece` follows, as its caller says or as the last resolve has shown.

@@ -191,6 +191,9 @@ impl Prefixes {
             is_recovered: false,
             positions,
         };
+        if !will_fetch && query.known > 0 {
+            (search.len, search.followed.has_counted) = (query.keys.len().min(query.known as usize), true);
+        }
         search.walk().await;
         if search.is_done() {
             return search;

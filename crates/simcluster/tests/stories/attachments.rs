@@ -31,7 +31,7 @@ pub(crate) async fn number_owned_by(sim: &Sim, host: usize) -> Result<u64> {
     (0..).find(is_owned).context("they never end")
 }
 
-async fn name_owned_by(sim: &Sim, host: usize) -> Result<String> {
+pub(crate) async fn name_owned_by(sim: &Sim, host: usize) -> Result<String> {
     for name in (0..1000).map(|number| format!("agent-{number}")) {
         if sim.owner_of(&name, 0).await? == host {
             return Ok(name);

@@ -15,7 +15,7 @@ fn keys(numbers: std::ops::Range<u64>) -> Vec<Key> {
 }
 
 /// The first number from `from` on whose key lies in a shard that `host` owns.
-async fn number_owned_by(sim: &Sim, host: usize, from: u64) -> Result<u64> {
+pub(crate) async fn number_owned_by(sim: &Sim, host: usize, from: u64) -> Result<u64> {
     let (map, namespace): (_, Namespace) = (sim.client(0).map().await?, sim.cache(0).namespace().clone());
     let owner = |number| map.owner_of(KeyId::of(&namespace, key(number).as_bytes()).slot());
     Ok((from..).find(|it| owner(*it).is_some_and(|owner| owner.name.as_str() == sim.name(host))).unwrap())

@@ -95,11 +95,11 @@ fn ranks_make_as_many_commits_as_one() {
             let mut commits = Vec::new();
             for (first, engine) in [(len as u64, vec![sim.cache(0)]), (len as u64 + 100, engine(0).await?)] {
                 let name = format!("agent-{first}");
-                take_turn(&engine, &name, first..first + 2, len).await?;
+                take_turn(&engine, &name, first..first + 10, len).await?;
                 sim.rest(2).await;
-                let turn = async { drop(take_turn(&engine, &name, first..first + 4, len).await.unwrap()) };
+                let turn = async { drop(take_turn(&engine, &name, first..first + 12, len).await.unwrap()) };
                 commits.push(sim.work_during(turn).await.commits);
-                expect(&engine, &name, first..first + 4, len).await?;
+                expect(&engine, &name, first..first + 12, len).await?;
             }
             ensure!(commits[0] > 0 && commits[1] <= commits[0], "one rank and several commit {commits:?}");
         }

@@ -1,0 +1,139 @@
+//! Puts and sessions that have some keys in common, and did not know of each other.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tensorkeel_client::Key;
+use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, blocks, key, story};
+use tokio::time::Instant;
+
+fn keys(numbers: Range<u64>) -> Vec<Key> {
+    numbers.map(key).collect()
+}
+
+#[test]
+fn a_put_that_begins_within_another_is_found_at_once() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        for first in (0..100).step_by(10) {
+            sim.cache(0).put(blocks(first..first + 2)).await?;
+
+            sim.cache(1).put(blocks(first + 1..first + 3)).await?;
+
+            assert_eq!(sim.cache(2).resolve(&keys(first..first + 3)).await?.len(), 3);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_whose_first_keys_a_session_has_is_found_at_once() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        for first in (0..100).step_by(10) {
+            let (turn, keys) = (sim.cache(1).turn(&first.to_string()).await?, keys(first..first + 8));
+            turn.append(0, blocks(first..first + 2)).await?;
+
+            sim.cache(0).put(blocks(first..first + 8)).await?;
+
+            assert_eq!(sim.cache(1).prefix_len(&keys).await?, 8);
+            assert_eq!(turn.resolve(&keys[..]).await?.len(), 8);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_follows_its_miss_waits_for_no_owner_of_its_later_keys() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--lease=60s")).await;
+        let first = crate::overload::number_owned_by(&sim, 0, 0).await?;
+        assert!(sim.cache(0).resolve(&keys(first..first + 60)).await?.is_empty());
+        sim.pause(2);
+        let began = Instant::now();
+
+        sim.cache(0).put(blocks(first..first + 60)).await?;
+
+        assert!(began.elapsed() < Duration::from_millis(250));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_free_leaves_a_put_that_another_host_has_run_into() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        sim.cache(0).open("agent").await?;
+        sim.cache(0).put_for(NAMESPACE, "agent", blocks(1..5)).await?;
+        sim.cache(0).put_for(NAMESPACE, "agent", blocks(11..15)).await?;
+        sim.rest(2).await;
+        sim.cache(1).put(blocks(0..3)).await?;
+
+        sim.cache(0).free("agent").await?;
+
+        sim.rest(2).await;
+        assert_eq!(sim.cache(2).resolve(&keys(1..5)).await?.len(), 4);
+        assert_eq!(sim.cache(2).resolve(&keys(11..15)).await?.len(), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_goes_on_through_another_session() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        for case in 0..8 {
+            let (first, cache) = (1000 * case, sim.cache(case as usize % 2));
+            let (is_streamed, has_put, name) = (case & 2 > 0, case & 4 > 0, format!("short-{case}"));
+            let (all, keys) = (blocks(first..first + 101), keys(first..first + 101));
+            sim.cache(0).turn(&format!("long-{case}")).await?.append(0, all[..100].to_vec()).await?;
+            cache.turn(&name).await?.append(0, all[..3].to_vec()).await?;
+            if has_put {
+                cache.put(all[3..9].to_vec()).await?;
+            }
+            let turn = cache.turn(&name).await?;
+            assert_eq!(turn.prefix_len(&keys).await?, 100);
+
+            let mut batches = Vec::new();
+            if is_streamed {
+                let mut stream = turn.stream(&keys);
+                while let Some(batch) = stream.next().await? {
+                    batches.push(batch);
+                }
+            } else {
+                batches.push(turn.resolve(&keys[..]).await?);
+            }
+
+            let found = batches.iter().flat_map(|batch| batch.iter()).map(|block| block.data());
+            assert!(found.eq(all[..100].iter().map(|(_, data)| &data[..])));
+            let (last, earlier) = batches.split_last().unwrap();
+            assert_eq!((last.missed(), last.arriving()), (1, 0));
+            assert!(earlier.iter().all(|batch| batch.missed() == 0 && batch.arriving() > 0));
+            turn.append(100, all[100..].to_vec()).await?;
+            let stored = sim.cache(2).read(&name).await?;
+            assert!(stored.iter().map(|block| block.data()).eq(all.iter().map(|(_, data)| &data[..])));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_silent_host_with_the_same_prompt_delays_only_turns_that_miss_much_and_those_briefly() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--lease=60s")).await;
+        let end = crate::overload::number_owned_by(&sim, 0, 1000).await?;
+        sim.cache(2).turn("other").await?.append(0, blocks(end - 50..end - 40)).await?;
+        let turn = sim.cache(0).turn(&crate::attachments::name_owned_by(&sim, 0).await?).await?;
+        turn.append(0, blocks(end - 50..end)).await?;
+        sim.pause(2);
+
+        for (new, most_ms) in [(10, 20), (20, 150)] {
+            let began = Instant::now();
+            let found = turn.resolve(&keys(end - 50..end + new)[..]).await?;
+
+            assert_eq!((found.len(), found.shed()), (50, false));
+            assert!(began.elapsed() < Duration::from_millis(most_ms));
+        }
+        Ok(())
+    });
+}
