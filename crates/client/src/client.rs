@@ -148,6 +148,11 @@ impl Client {
         self.call.unwrap_or_else(|| Deadline::after(self.timeout))
     }
 
+    /// How many calls the node has yet to answer, of all clones.
+    pub(crate) fn unanswered(&self) -> usize {
+        self.endpoint.current.lock().wire.unanswered()
+    }
+
     /// A whole public call that consists of one request.
     pub(crate) async fn call(&self, request: Request, effect: Effect) -> Result<Response> {
         let deadline = self.deadline();

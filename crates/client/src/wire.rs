@@ -123,6 +123,10 @@ impl Wire {
         self.state.lock().broken.is_some()
     }
 
+    pub(crate) fn unanswered(&self) -> usize {
+        self.state.lock().unanswered
+    }
+
     /// Asks about what the node has said that it sheds.
     pub(crate) fn is_shed(&self, question: impl FnOnce(&Shedding) -> bool) -> bool {
         question(&self.state.lock().shedding)

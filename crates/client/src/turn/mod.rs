@@ -25,6 +25,9 @@ use crate::{Blocks, Cache, Session};
 
 /// How often the node is asked about a shard that keeps a call waiting.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// An overloaded node keeps all calls waiting. So each of them lengthens the interval by this much, up to a limit.
+const INTERVAL_PER_CALL: Duration = Duration::from_millis(5);
+const MAX_WATCH_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The keys of a turn's context, in order. A slice of keys is one.
 ///
@@ -113,10 +116,14 @@ impl Cache {
             let question = client.call(Request::Session(SessionRequest::IsDown(slot)), Effect::Reads);
             matches!(timeout_at(deadline, question).await, Ok(Ok(Response::IsDown(true))))
         };
+        let pause = || {
+            let interval = INTERVAL_PER_CALL.saturating_mul(self.client.unanswered() as u32);
+            sleep(interval.min(MAX_WATCH_INTERVAL).min(self.client.timeout() / 8).max(WATCH_INTERVAL))
+        };
         let watch = async {
-            sleep(WATCH_INTERVAL).await;
+            pause().await;
             while !Box::pin(is_down()).await {
-                sleep(WATCH_INTERVAL).await;
+                pause().await;
             }
         };
         let outcome = tokio::select! {

@@ -144,3 +144,24 @@ async fn what_the_node_sheds_is_refused_unsent_until_its_word_has_aged() {
     assert!(matches!(request, Request::Session(SessionRequest::Append(append)) if append.truncate));
     outcome.unwrap();
 }
+
+#[tokio::test]
+async fn many_waiting_turns_seldom_ask_whether_their_shards_are_down() {
+    let (client, mut node) = Host::new().connect().await;
+    for number in 0..400 {
+        let cache = client.cache(NAMESPACE).unwrap();
+        tokio::spawn(async move { cache.turn(&number.to_string()).await });
+    }
+    let began = Instant::now();
+
+    let mut questions = 0;
+    while questions < 2000 {
+        let Call { id, request, .. } = node.next().await;
+        if let Request::Session(SessionRequest::IsDown(_)) = request {
+            node.answer(id, Ok(Response::IsDown(false))).await;
+            questions += 1;
+        }
+    }
+
+    assert!(began.elapsed() > 7 * DELAY);
+}
