@@ -244,7 +244,12 @@ impl Holder {
 
     /// Whether each of `fragments` can be read. It blocks.
     pub(super) fn check(&self, fragments: &[FragmentId]) -> Vec<bool> {
-        fragments.iter().map(|id| self.read(*id, Urgency::Background).is_some()).collect()
+        let mut intact = Vec::new();
+        drop(self.read_each(fragments, Urgency::Background, |contents| {
+            intact.push(contents.is_some());
+            Ok(())
+        }));
+        intact
     }
 
     /// See [`Drives::read_start`]. It blocks.
