@@ -5,7 +5,7 @@ figures come from a busy machine, and only those taken side by side can be compa
 
 ## The main job
 
-Decisions: [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md).
+Decisions: [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [sharing cutoffs](sharing-cutoffs.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md).
 
 **What its bugs taught.** A slow answer that is taken for "absent" adds load, and [can be wrong](bugs/branch-lets-a-losing-put-win.md). Work on the control thread must be paced, or [heartbeats queue behind it](bugs/resolve-flood-freezes-the-node.md).
 
@@ -23,7 +23,7 @@ Decisions: [one store](one-store.md), [the allocator](arena-allocator.md), [slab
 
 ## Disks
 
-Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [small chunks](small-chunks-on-disk.md).
+Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [reading small fragments](reading-small-fragments.md), [small chunks](small-chunks-on-disk.md).
 
 **What its bugs taught.** Repair that news sets off [misses what it does not hear of](bugs/repair-may-miss-a-chunk.md). One loop that compares files with a record replaced three algorithms. Judge a drive by [the calls that have not returned](bugs/hung-drive.md). Whatever is written before it is listed [needs its own reason to stay](bugs/rewinds-copy-is-lost.md).
 

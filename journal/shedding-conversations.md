@@ -164,7 +164,14 @@ A busy machine did not confirm the gain. These are alternating pairs of a debug 
 | shed, of those | 4,838, 5,026 | 3,026, 645 | 0, 4,520 |
 | failed turns, with sessions | 0, 0 | 0, 6 | 922, 0 |
 
-Two things were tried and not kept.
+A quiet machine of 32 cores then did confirm it, in five pairs of six. These are b099089b and 03e07d48 in turn, with both forms side by side. No turn failed.
+
+| good turns a second: old, new | seed 51 | seed 52 | seed 53 |
+|---|---|---|---|
+| of 10,500 by keys | 987, 1,280 | 1,378, 1,602 | 1,440, 1,397 |
+| of 27,000 with sessions | 2,363, 3,167 | 3,046, 3,551 | 2,924, 3,276 |
+
+[The work goes on here](sharing-cutoffs.md). Two things were tried and not kept.
 
 - *10 ms before shedding too.* A network with such round trips would have its windows narrowed by any burst.
 - *Ranks from powers of four or eight.* A served turn by keys puts 30 to 60 blocks instead of 16, because conversations come back within the cutoff. Powers of four left 40 to 60. Powers of eight gave 22 in one run on the busy machine.

@@ -1,7 +1,8 @@
 # The set-up of `harbor --by-keys` stops without a fault
 
 **The cause below is fixed.** The lease [now stretches](../adaptive-lease.md), and simulated stalls cost 4 takeovers instead of 1,300.
-One run at full size, with disks, has got through its set-up since. That is too few for a fault of one run in two, so the script stays. That run then [failed a tenth of its turns](../shedding-conversations.md#harbor-by-keys-with-disks).
+One run at full size, with disks, has got through its set-up since. That run then [failed a tenth of its turns](../shedding-conversations.md#harbor-by-keys-with-disks).
+So have [four later ones](../cost-of-a-turn.md#by-keys), and then one of seed 6102 without disks, which took 30 s with its first 8 s of turns. None has stopped, so the issue is closed.
 
 **How it showed.** In one of two runs on a quiet machine, the set-up ended with "no answer from shard".
 
@@ -19,6 +20,6 @@ In the last minute one host had 30 shards where 4 is its share, and 56 hosts had
 
 The run on the quiet machine left no logs, so it is not known to have had the same cause.
 
-**Test.** `lasting_stalls_start_no_cascade_of_takeovers`. `known_issues` has `harbor-by-keys-stops-in-set-up`.
+**Test.** `lasting_stalls_start_no_cascade_of_takeovers`.
 
 **Cost.** A silent death just after starvation takes up to ten leases to mend.

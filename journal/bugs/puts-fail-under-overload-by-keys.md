@@ -67,3 +67,5 @@ A search without room then gives its prefix, marked `shed`, and a put raises `Sh
 This stores no more than before. It ends the repeats, and the turn goes on. At first only a queue at that very moment counted, but admitted puts were also refused between two queues.
 
 **Test.** `conversations_that_far_outrun_the_links_are_shed_and_never_refused_as_full` replaces the script, which took every error for a failure. It failed with `Full` before the fix.
+
+**At full size.** One whole `workday --load 2 --by-keys`, with seed 6103 on a quiet machine of 32 cores, failed none of its 28,545 turns and shed none. Its tail was 15 s, and it missed 18% of its blocks. Why it missed so many was not traced.
