@@ -148,10 +148,7 @@ impl Previews {
     ) -> JoinHandle<Vec<NodeId>> {
         let preview = PlacementGroup { holders: vec![holder], ..placement_group.clone() };
         let news = News { upload: upload.clone(), preview: Some(preview) };
-        let earlier = self.news.borrow_mut().insert(placement_group.id, news.clone());
-        // Hearing of deltas again would start their rebuild again.
-        let is_known =
-            !placement_group.deltas.is_empty() && earlier.is_some_and(|it| it.preview == news.preview);
-        audience.tell(if is_known { BTreeSet::new() } else { self.shown_to.borrow().clone() }, news)
+        self.news.borrow_mut().insert(placement_group.id, news.clone());
+        audience.tell(self.shown_to.borrow().clone(), news)
     }
 }

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::Shipment;
 use tensorkeel_core::weights::publish::{MAX_WRITERS, Offer, OfferedPatch};
@@ -21,7 +21,7 @@ use tensorkeel_core::weights::{
     Blob, Delta, Manifest, Model, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
     VersionName,
 };
-use tensorkeel_core::{Error, Member, NodeId, NodeKey, Protocols, Result};
+use tensorkeel_core::{Error, Member, NodeId, Protocols, Result};
 use tensorkeel_protocol::saving::{
     CONCURRENT_PLACEMENT_GROUPS, Edit, Forms, Hosts, Part, Planned, Safeguard, Share, plan_placement_groups,
 };
@@ -33,7 +33,7 @@ use tracing::{debug, info, warn};
 use super::audience::Previews;
 use super::feed::Feed;
 use super::models::failed;
-use super::order::{Asker, Keep, Refusal};
+use super::order::{Asker, Refusal};
 use super::{Saves, blocking};
 use crate::engines::Listener;
 
@@ -306,24 +306,24 @@ impl<'a> Publish<'a> {
         // One that has no room is passed over for this placement group alone. It keeps the others, and may take more.
         let (mut receipts, mut full) = (Vec::<NodeId>::new(), BTreeSet::new());
         let likely = preferred.clone();
-        let mut answers = match self.hosts().choose(likely.iter().copied(), seed) {
-            Some(holders) if !contents.deltas.is_empty() && contents.stamp == 0 => {
-                self.ask_at_once(upload, &contents, &holders, &likely).await
-            }
-            _ => BTreeMap::new(),
-        };
         let holders = loop {
             let holders = self.hosts().without(&full).choose(preferred.iter().copied(), seed);
             let holders = holders.ok_or_else(|| self.too_few_hosts())?;
             let Some(holder) = holders.iter().find(|it| !receipts.contains(&it.id)) else { break holders };
-            let receipt = match answers.remove(&holder.id) {
-                Some(answer) => answer,
-                None => {
-                    let mut order = self.order(upload, &contents, &receipts, &likely);
-                    order.are_arriving = loaders.contains(&holder.id);
-                    self.saves.ask(holder.id, order, self.feed.clone()).await
-                }
-            };
+            let sources = receipts.iter().map(|id| id.key).chain(likely.iter().copied());
+            let mut order = self.saves.order(upload, &contents, sources);
+            order.supplied = order.blobs.iter().copied().filter(|it| self.supplies.contains(it)).collect();
+            order.are_arriving = loaders.contains(&holder.id);
+            // The other holders' files have the same hashes, so one proof is enough.
+            if receipts.is_empty() && contents.stamp == 0 {
+                let is_new = |it: &&Delta| it.patches().last().is_some_and(|it| self.supplies.contains(&it));
+                order.unproven = contents.deltas.iter().filter(is_new).cloned().collect();
+            }
+            // The publisher has every byte, so a source that was silent is not worth another wait.
+            order
+                .sources
+                .retain(|id| !matches!(self.refusals.borrow().get(id), Some((_, Refusal::Silent(_)))));
+            let receipt = self.saves.ask(holder.id, order, self.feed.clone()).await;
             if self.feed.is_broken() {
                 return Err(publisher_left());
             }
@@ -352,7 +352,6 @@ impl<'a> Publish<'a> {
                 Err(refusal @ Refusal::Lacking(_)) if !contents.deltas.is_empty() => {
                     warn!(holder = %holder.name, %refusal, "saving shards whole in place of their deltas");
                     (contents, receipts) = (contents.without_deltas(), Vec::new());
-                    answers.clear();
                     turn = Some(self.first_copy.lock().await);
                 }
                 // One remote holder may have met a fault on the wire. Otherwise the source itself is wrong.
@@ -378,57 +377,6 @@ impl<'a> Publish<'a> {
             self.verified.borrow_mut().insert(placement_group.id);
         }
         Ok(recorded)
-    }
-
-    /// The order for the next holder of `contents`, after those that have given `receipts`.
-    fn order(
-        &self,
-        upload: &Upload,
-        contents: &PlacementGroup,
-        receipts: &[NodeId],
-        likely: &[NodeKey],
-    ) -> Keep {
-        let sources = receipts.iter().map(|id| id.key).chain(likely.iter().copied());
-        let mut order = self.saves.order(upload, contents, sources);
-        order.supplied = order.blobs.iter().copied().filter(|it| self.supplies.contains(it)).collect();
-        // The other holders' files have the same hashes, so one proof is enough.
-        if receipts.is_empty() && contents.stamp == 0 {
-            let is_new = |it: &&Delta| it.patches().last().is_some_and(|it| self.supplies.contains(&it));
-            order.unproven = contents.deltas.iter().filter(is_new).cloned().collect();
-        }
-        // The publisher has every byte, so a source that was silent is not worth another wait.
-        order.sources.retain(|id| !matches!(self.refusals.borrow().get(id), Some((_, Refusal::Silent(_)))));
-        order
-    }
-
-    /// The answers of `holders` to their orders for new deltas. If the first refuses, only its own: the others prove nothing.
-    ///
-    /// Most of such an order is reading the base. So the first takes the patches alone beforehand, and then all holders
-    /// read, and all who wait for the version rebuild it, at the same time.
-    async fn ask_at_once(
-        &self,
-        upload: &Upload,
-        contents: &PlacementGroup,
-        holders: &[Member],
-        likely: &[NodeKey],
-    ) -> BTreeMap<NodeId, Result<(), Refusal>> {
-        let holders = Vec::from_iter(holders.iter().map(|it| it.id));
-        let order = |at| self.order(upload, contents, &holders[..at], likely);
-        let ask = |at: usize, order| self.saves.ask(holders[at], order, self.feed.clone());
-        // One that is new has the base to fetch first.
-        if !likely.contains(&holders[0].key) {
-            return BTreeMap::new();
-        }
-        let answers = async {
-            let mut patches = Keep { unproven: Vec::new(), ..order(0) };
-            patches.blobs.retain(|it| self.supplies.contains(it));
-            ask(0, patches).await?;
-            drop(self.previews.show(self.saves.audience(), upload, contents, holders[0]));
-            let answers = join_all((0..holders.len()).map(|at| ask(at, order(at)))).await;
-            answers[0].clone().map(|()| answers)
-        };
-        let answers = answers.await.unwrap_or_else(|refusal| vec![Err(refusal)]);
-        holders.into_iter().zip(answers).collect()
     }
 
     /// Makes the version visible, unless a holder has gone since it gave its receipt.

@@ -31,7 +31,7 @@ use tensorkeel_core::weights::{Blob, Located, Manifest, ModelName, Moment, Shard
 use tensorkeel_core::{Error, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use self::cache::WeightCache;
@@ -59,8 +59,6 @@ pub(crate) struct Weights {
     clock: Clock,
     /// The most lanes that a feed takes.
     processors: usize,
-    /// One for each shard that is being rebuilt, over all loads.
-    rebuilding: Semaphore,
     cache: Arc<WeightCache>,
     tracker: RefCell<Tracker>,
     spreads: RefCell<HashMap<Topic, Weak<Spread>>>,
@@ -121,7 +119,6 @@ impl Weights {
             directory,
             clock,
             processors: config.processors,
-            rebuilding: Semaphore::new(config.processors.min(feed::MAX_LANES)),
             cache,
             spreads: RefCell::default(),
             stalled_for_good: Notify::new(),

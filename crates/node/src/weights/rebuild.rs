@@ -4,17 +4,17 @@
 //! whatever is not rebuilt is then loaded like any other shard.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::{io, thread};
 
 use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use tensorkeel_core::weights::patch::Patch;
 use tensorkeel_core::weights::{Blob, Delta, Located};
 use tensorkeel_protocol::saving::Safeguard;
-use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::Weights;
@@ -22,9 +22,6 @@ use super::cache::Resident;
 use super::feed::{CONTENDED_RETRY, MAX_LANES};
 use super::holds::Hold;
 use super::spread::{Cargo, STALL, arrival};
-
-/// No link paces a rebuild, so it takes whole cores. With this it gets a tenth of one that a turn wants too.
-const NICENESS: i32 = 10;
 
 /// The shards of one load that can be rebuilt.
 pub(super) struct Rebuild {
@@ -75,25 +72,14 @@ impl Rebuild {
             load.arrival_of(&patches).await?;
             // The base's load may have other shards to bring first.
             arrival(&base, || weights.cache.loaded_bytes_beside(&base)).await?;
-            let _lane = weights.rebuilding.acquire().await.ok()?;
-            if let Err(error) = behind_turns(move || apply(&base, &patches, &shard)).await {
+            if let Err(error) = spawn_blocking(move || apply(&base, &patches, &shard)).await.ok()? {
                 tracing::warn!(shard = ?job.shard, %error, "cannot rebuild a shard, which is loaded whole");
             }
             Some(())
         };
         let jobs = stream::iter(jobs).map(rebuild);
-        jobs.buffer_unordered(MAX_LANES).all(async |it| it.is_some()).await;
+        jobs.buffer_unordered(weights.processors.min(MAX_LANES)).all(async |it| it.is_some()).await;
     }
-}
-
-/// Runs `work` on a thread of its own, since a pool's could not get its priority back.
-async fn behind_turns(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
-    let (done, outcome) = oneshot::channel();
-    thread::Builder::new().name("rebuild".into()).spawn(move || {
-        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-        done.send(work())
-    })?;
-    outcome.await.map_err(io::Error::other)?
 }
 
 /// Fills what `shard` lacks. Blocks.
