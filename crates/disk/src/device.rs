@@ -227,8 +227,8 @@ impl Device {
         self.write(layout.summary_area(segment).start, &buffer)
     }
 
-    pub(crate) fn write(&self, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
-        for part in bytes.chunks(self.operation_bytes()) {
+    pub(crate) fn write(&self, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
+        while let Some(part @ [_, ..]) = bytes.split_off(..bytes.len().min(self.write_bytes())) {
             self.pass(part.len(), Urgency::Background);
             self.operate(|| {
                 let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
@@ -301,6 +301,16 @@ impl Device {
     /// Who goes first under the rate cap.
     fn urgency(&self, asked: Urgency) -> Urgency {
         if Arc::strong_count(&self.precedence) > 1 { Urgency::Turn } else { asked }
+    }
+
+    /// Under a cap, each turn's read books one piece at a time, and a drive has only one writer. With precedence, that books
+    /// as much as all of them together: `journal/writes-beside-reads.md`.
+    fn write_bytes(&self) -> usize {
+        let pieces = match self.urgency(Urgency::Background) {
+            Urgency::Turn => self.turns.lock().under_way.len().max(1),
+            Urgency::Background => 1,
+        };
+        MAX_OPERATION_BYTES.min(pieces * self.operation_bytes())
     }
 
     fn operation_bytes(&self) -> usize {

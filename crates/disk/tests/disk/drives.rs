@@ -162,6 +162,34 @@ fn turns_whose_reads_overlap_leave_writes_the_rest_of_the_rate() {
 }
 
 #[test]
+fn a_write_with_precedence_gets_half_of_the_rate_however_many_turns_read() {
+    let mut host = Host::new(1, 64 * MIB);
+    let (old, new) = (Item(0, 256 * KIB), Item(1, 512 * KIB));
+    write(&host.open().0, &[old]).unwrap();
+    host.options.bytes_per_s = Some(2_000_000);
+    let (drives, _) = host.open();
+    let is_written = AtomicBool::new(false);
+    let read_meanwhile = std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| {
+                while !is_written.load(Relaxed) {
+                    assert!(has(&drives, old));
+                }
+            });
+        }
+        while drives.usage().read_bytes < MIB as u64 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let (before, _precedence) = (drives.usage().read_bytes, drives.precedence());
+        let written = write(&drives, &[new]);
+        is_written.store(true, Relaxed);
+        written.map(|()| drives.usage().read_bytes - before).unwrap()
+    });
+    // As one among 33, it would wait for 16 rounds of 1 MiB instead of one.
+    assert!(read_meanwhile < 10 * MIB as u64, "{read_meanwhile}");
+}
+
+#[test]
 fn a_folder_is_free_at_once_although_other_threads_are_starting_programs() {
     let host = Host::new(1, 256 * KIB);
 
