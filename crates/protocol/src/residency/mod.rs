@@ -243,6 +243,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// The same for a caller who has been waiting `since` earlier. The limits on its waits count from then.
     pub fn reserve_since(&mut self, now: Time, since: Time, request: A::Request, claim: Claim) {
         let evicted_bytes = self.evicted_bytes;
+        self.table.spares_heads = self.thrashed_bytes(now) == 0;
         let wait = (Wait::Release, now);
         let may_hold_views =
             self.held_in_vain.is_none_or(|(then, bytes)| now.since(then) >= CALM || claim.bytes < bytes);

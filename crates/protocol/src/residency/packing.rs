@@ -1,7 +1,7 @@
 //! Chooses the idle entries that are packed, so that memory holds more sessions than it has room for.
 //!
-//! A packed session costs its next turn processor time. So a node keeps only as much packed as it has lately read back from
-//! the drives: none while its sessions fit, and most of its memory once they are well beyond it.
+//! A packed session costs its next turn processor time. So a node packs only while it *thrashes*, which is when it reads
+//! more back from the drives than the sessions that return from long pauses account for. `journal/writes-beside-reads.md` has the figures.
 //! Only what the drives have too is packed, so they stand in if it cannot be unpacked.
 
 use std::time::Duration;
@@ -13,6 +13,10 @@ use crate::Time;
 /// What was read back fades with this time constant. With a longer one, the sessions that return from long pauses are enough
 /// to have active ones packed between their turns, which doubles the median wait: `journal/serving-more.md`.
 const MEMORY: Duration = Duration::from_secs(5);
+/// Up to so many eighths of the memory, that is no thrashing.
+const TRICKLE_EIGHTHS: u64 = 3;
+/// This many times the rest is kept packed.
+const GAIN: u64 = 4;
 /// This fraction of the memory is never packed. It has the turns in flight, and those that were announced.
 const RAW_DIVISOR: u64 = 8;
 /// Nothing is packed while this fraction is available. A fetch takes memory faster than packing frees it, so with less
@@ -34,10 +38,17 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         self.read_back = ReadBack { bytes: self.read_back.at(now) + bytes as f64, updated: now };
     }
 
+    /// What has lately been read back beyond a trickle. Drives that are behind with their writes have less time for one.
+    pub(super) fn thrashed_bytes(&self, now: Time) -> u64 {
+        let trickle_bytes = self.allocator.capacity_bytes() / 8 * TRICKLE_EIGHTHS;
+        (self.read_back.at(now) as u64)
+            .saturating_sub(trickle_bytes.saturating_sub(self.table.unwritten_bytes()))
+    }
+
     /// How much more should be packed now, if packed entries take `packed_bytes`.
     pub fn bytes_to_pack(&self, now: Time, packed_bytes: u64) -> u64 {
         let capacity_bytes = self.allocator.capacity_bytes();
-        let most = (self.read_back.at(now) as u64).min(capacity_bytes - capacity_bytes / RAW_DIVISOR);
+        let most = (GAIN * self.thrashed_bytes(now)).min(capacity_bytes - capacity_bytes / RAW_DIVISOR);
         let is_short = self.available_bytes() < capacity_bytes / AVAILABLE_DIVISOR;
         if is_short { most.saturating_sub(packed_bytes).min(capacity_bytes / BATCH_DIVISOR) } else { 0 }
     }

@@ -5,7 +5,7 @@
 //! evicted from its tail, and a shared prompt outlasts all that follow it. What has yet to be written to disk goes last.
 //!
 //! Of what the drives have too, the *head* of a long list ages more slowly. The slowest turns are those that read a long
-//! session back whole, and this has several short ones read back instead.
+//! session back whole, and this has several short ones read back instead. That reads more, so a node that thrashes does not do it.
 //!
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
 
@@ -151,6 +151,8 @@ pub struct Table<P, T> {
     queues: [BTreeSet<(u64, EntryId)>; QUEUES],
     queued_bytes: [u64; QUEUES],
     last_use: u64,
+    /// Otherwise heads age like all else.
+    pub(super) spares_heads: bool,
     /// How much has been put lately beyond what first reads account for.
     scanned_bytes: u64,
     /// Only while somebody follows it.
@@ -177,6 +179,7 @@ impl<P: Payload, T> Table<P, T> {
             queues,
             queued_bytes,
             last_use,
+            spares_heads: true,
             scanned_bytes,
             log,
             next_log_start,
@@ -391,6 +394,11 @@ impl<P: Payload, T> Table<P, T> {
         self.queued_bytes[Queue::Replica as usize]
     }
 
+    /// The memory of what has yet to be written to disk.
+    pub(super) fn unwritten_bytes(&self) -> u64 {
+        self.queued_bytes[Queue::Unwritten as usize]
+    }
+
     /// Whether an only copy would be evicted next, once spares and replicas have gone.
     pub(super) fn only_copy_is_next(&mut self) -> bool {
         let mut oldest = |queue| self.oldest(queue, &Cursor::default());
@@ -440,7 +448,7 @@ impl<P: Payload, T> Table<P, T> {
                 rank.iter().filter_map(first).max_by_key(age)
             })?;
         // A head is spared only at the cost of what can be had again too.
-        if BACKED.contains(&queue) {
+        if self.spares_heads && BACKED.contains(&queue) {
             let is_head = |queue| matches!(queue, Queue::PackableHead | Queue::BackedHead);
             (place, queue) =
                 backed.max_by_key(|it| age(it) * if is_head(it.1) { 1 } else { HEAD_AGEING_DIVISOR })?;
