@@ -103,3 +103,4 @@ With 5 s the same trace read 3.1 GiB and missed nothing. That was a development 
 
 Load 1.5, alone on the quiet machine and with 20 s, had a tail of 4,870 ms and missed 0.71%. So the 12 to 14 s above owe much to the shared drive, though this trace was shorter.
 Nearly half of that tail is recomputing. The three slowest turns that missed lost their whole sessions within 4 ms. Whether those were unwritten, evicted from the drives or shed is not traced.
+They were [unwritten, as it turned out](writes-beside-reads.md). That entry also has today's rule for packing.

@@ -5,9 +5,12 @@ In one run of the check of the promises, misses went on for 20 s after a real sh
 
 **Found by.** Two independent checks of the promises.
 
-**Cause.** Not traced. By reading, a host that has lost a session stops waiting for room elsewhere for 10 s, and each further loss renews that. It is not known whether any host had room at each of those moments.
+**Cause.** A throwaway patch logged each survey and each eviction of an only copy, in four runs on a busy machine. There are two kinds of loss.
 
-**No fix was tried.** That calm could end once a survey finds a host with much room.
+- **The first of each run was a real shortage.** Its reservation had waited a second, and all three peers had offered nothing. Where they were counted, acknowledged blocks then took 112 to 119 MiB, and the appends of up to 116 agents came on top. The size that the script prints at its end is not the peak.
+- **Most later ones did not wait.** After a loss, a host evicts at once for 10 s unless a peer has a tenth of its memory free, and each loss renews that. So it lasts into the next restart. Peers often had 2 to 3 MiB for sessions of 2, and the host itself 2 MiB, in holes too small for a block of 512 KiB.
+
+**No fix was tried.** Those 10 s could end once a survey finds a host with much room. That would spare some of the second kind, and none of the first.
 
 **Test.** `known_issues/nearly-full-restart-misses.py`.
 
