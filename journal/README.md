@@ -29,15 +29,15 @@ Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [a
 
 ## Engines
 
-Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
+Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
 
 **What its bugs taught.** Right bytes give wrong tokens if their name leaves something out, such as [the device](bugs/other-gpu-shares-the-namespace.md) or [a reload](bugs/reloaded-weights-poison-the-cache.md). Where identity is unknown, [refuse](bugs/unnamed-engines-mix-their-parts.md).
 
 ## Weights
 
-Decisions: [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md).
+Decisions: [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md), [timing a training loop](timing-a-training-loop.md).
 
-**What its bugs taught.** Give up a copy only on another host's fresh word. A stopping node [cannot assume that it will be back](bugs/last-holder-exits-cleanly.md).
+**What its bugs taught.** Give up a copy only on another host's fresh word. A stopping node [cannot assume that it will be back](bugs/last-holder-exits-cleanly.md). A place in a list [must be checked when the list changes](bugs/replica-runs-out-of-trackers.md).
 
 ## The network
 

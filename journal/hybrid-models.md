@@ -54,3 +54,12 @@ end and takes the checkpoint there.
   so every test of equal tokens had been blind to the state. The models now have a slow decay, and the control changes the tokens.
 - Two tests compared a turn with a cold run of the whole prompt, and the linear model differed, from the fourth and the tenth token on. It runs only in bfloat16, where the cuts
   of a prefill change the rounding. Given the same earlier turns, vLLM alone gives exactly our tokens.
+
+## With speculative decoding
+
+It was refused because it had never run. With n-grams nothing else was needed: only final tokens have hashes, and the namespace already names the states' shapes.
+With EAGLE or MTP, vLLM keeps a prompt's checkpoint one block earlier. Looking for it at the usual place stored none, so a turn on another host found 0 tokens where vLLM alone found 544.
+
+`test_vllm_speculation.py` compares tokens, hits and the counts of accepted drafts with vLLM alone: windows with n-grams, and linear attention with n-grams and with MTP.
+vLLM's build for the CPU lacks a kernel for the last two, so Triton's interpreter runs them. EAGLE, draft models and Mamba were not run.
+A draft's layer can make vLLM split full attention into two groups, as it did with two layers of each kind. That is still refused.

@@ -65,8 +65,15 @@ With `--hosts 50 --load 0.5` for 10 s, under the same conditions, they were 14.5
 | `tail_ms` | 424, 506, 395 | 433, 491, 404 |
 | median, ms | 1.7, 2.0, 1.9 | 3.1, 3.4, 3.2 |
 
+## LMCache
+
+Its one server stores each rank's objects in tasks of their own, in any order and grouping. So the adapter holds a rank's objects until the others' have come, for at most its timeout.
+
+It does not use `rank=`. That joins calls from several processes, and here one process has all parts. It would take a thread for each rank, and parts of one length, which pipeline stages lack.
+The ranks' objects are neighbours in one chain instead, with no copy. Eight ranks make two puts for a store, where they made sixteen, and a lookup's two searches likewise.
+The price is that LMCache keeps a rank's objects locked while it waits, and that objects which only some ranks store again are dropped. It has run under vLLM with two ranks, and was not timed.
+
 ## What is left
 
-- LMCache still has a namespace for each rank. Its one server stores each rank's objects in tasks of their own, in any order and grouping, so the adapter would have to hold one rank's until the others' came.
 - An engine that spans hosts has a record on each, and a policy may still move one alone.
 - A rank cannot repeat a write alone. A repeat by all ranks needs room for a second copy, which one rank's repeat does not.

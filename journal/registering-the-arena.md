@@ -38,4 +38,4 @@ Eight faults were put into the code, one at a time, and the tests caught each: t
 
 - **Blocks outermost** would make the scatter unnecessary. It changes every namespace and the attention kernels' strides, and what it gains beside an overlapped scatter can be told only on a GPU.
 - **A lookup still takes up to three of vLLM's steps**, because its order and its answer travel with them. A lookup by keys in the scheduler would answer a miss sooner, but adds a search to each request, and misses what only the session knows.
-  The better way is a channel between scheduler and workers that does not wait for steps.
+  The better way is a channel between scheduler and workers that does not wait for steps, [which came later](lookups-between-steps.md).

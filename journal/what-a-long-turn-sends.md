@@ -55,6 +55,31 @@ The node's gain in a session is from shared views alone, and by keys from the di
 The aims at home are missed. The node's largest entries in a profile are now the kernel's, for waking and being woken by eight processes. A client spends most of its time reading and comparing keys.
 The compiler had turned their fixed-length copy and comparison into calls. That was changed afterwards, and not timed.
 
+## The adapters made an object of every block
+
+The benchmark left out the code around those calls. With it (`--adapter`), a turn at home took the ranks 659 ms, and not 17. `Context` made a `Block`, its key and a view of its bytes
+for each of 62,500 blocks, with the GIL held, only to check them. At home the engine then loads none. Each of vLLM's workers also unpickled 62,500 keys.
+
+Sizes are now checked in one native pass, and a block becomes an object when it is loaded. vLLM's scheduler packs the keys once, as a `tk.Keys`. That packing is not in these figures.
+
+| all clients at home, ms, on a quiet machine of 32 cores | session | by keys | runs |
+|---|---|---|---|
+| the adapters' code before | 659 | 608, on a busy machine | 1 |
+| with no object for a block | 70 | 63 | 1 |
+| and packed keys | 13.8 to 15.6 | 9.6 to 10.5 | 3 |
+| the bare client, with a list | 16.2 | 12.4 | 1 |
+| the bare client, unpickling packed keys | 10.3 | 6.6 | 1 |
+
+The node was not changed. In these runs it took 2.8 to 3.9 ms at home, and 57 to 75 on a new host, apart from those with slow clients.
+
+The aim of 3 ms is still missed. A rank's two largest items are now copying 2 MB of keys out of the pickle, and comparing them with 4 MB of manifests.
+Eight ranks thus touch about 64 MB, so no pass over all keys can meet the aim. These were not built:
+
+| option | what it costs |
+|---|---|
+| Compare only the last key | It is right only where a key stands for its whole prefix, which a turn does not demand |
+| Send a worker only the keys that a conversation adds | Scheduler and workers must agree on which lists they remember |
+
 ## A turn at home still makes two commits
 
 An open takes effect at one moment, confirmed by the owner and a backup. That is what keeps a turn from serving a freed session as current, and from being superseded by an open that came before it.
@@ -70,4 +95,4 @@ None of these was built:
 ## What is left
 
 - The node still compares every key of a search with the manifests, once for all ranks, and an open and an append each pass over the session's chunks.
-- A client must read each key that it is given. The adapters' own loops over blocks cost far more than that.
+- A client must read each key that it is given. A load still makes a tensor of each block to learn its address.
