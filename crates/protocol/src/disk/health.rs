@@ -100,6 +100,8 @@ struct Seen {
     unasked: u32,
     /// Of how many more rounds it may be left out.
     rests: u32,
+    /// Its last report came with a ping of its own, so the next is expected in the same way.
+    is_asking: bool,
     useless_since: Option<Time>,
 }
 
@@ -117,6 +119,7 @@ impl Health {
             unanswered: 0,
             unasked: 0,
             rests: 0,
+            is_asking: false,
             useless_since,
         };
         let seen = self.nodes.entry(member.id.key).or_insert_with(|| new(None, 0));
@@ -165,7 +168,7 @@ impl Health {
                 return None;
             }
             seen.unanswered = seen.unanswered.saturating_add(1);
-            Some(seen.id)
+            (!std::mem::take(&mut seen.is_asking)).then_some(seen.id)
         };
         with_drives.filter_map(ping).collect()
     }
@@ -182,10 +185,27 @@ impl Health {
         let is_back = seen.unanswered > 1 || seen.report.condition == Condition::Opening;
         let capacity_bytes =
             Some(report.capacity_bytes).filter(|it| *it > 0).unwrap_or(seen.report.capacity_bytes);
-        (seen.report, seen.unanswered) = (Report { capacity_bytes, ..report }, 0);
-        let is_well =
-            matches!(seen.report.condition, Condition::Working(_)) && seen.report.write_time < STRAGGLER_TIME;
-        seen.rests = if is_well && !is_back { WATCHED_RESTS } else { 0 };
+        let has_slowed = report.write_time >= STRAGGLER_TIME.max(seen.report.write_time.saturating_mul(2));
+        (seen.report, seen.unanswered, seen.is_asking) = (Report { capacity_bytes, ..report }, 0, false);
+        let is_working = matches!(seen.report.condition, Condition::Working(_));
+        seen.rests = if is_working && !is_back { WATCHED_RESTS } else { 0 };
+        if has_slowed {
+            // It straggles only if the others are still quick.
+            let quick = self.nodes.values_mut().filter(|it| it.report.write_time < STRAGGLER_TIME);
+            quick.for_each(|it| (it.rests, it.is_asking) = (0, false));
+        }
+        is_back
+    }
+
+    /// Whether `node` has answered all but the last of the [pings](Self::pings). That one may then bring it a report.
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.seen(node).is_some_and(|it| it.unanswered <= 1 && it.report.condition != Condition::Opening)
+    }
+
+    /// As [`Self::heard`], for a report that has come so. It shows that both ways work, so one ping serves both nodes.
+    pub fn was_pinged(&mut self, node: NodeId, report: Report) -> bool {
+        let is_back = self.heard(node, report);
+        self.nodes.entry(node.key).and_modify(|seen| seen.is_asking = seen.id == node);
         is_back
     }
 

@@ -18,6 +18,8 @@ use crate::Time;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// A chunk is checked after one to two of these, when the writes to its other holders have ended.
 const CHECK_PAUSE: Duration = PING_INTERVAL.saturating_mul(5);
+/// A fragment that is written so long after a free is erased within two minutes of that, since two censuses take 90 s at most.
+const RECENT: Duration = CHECK_PAUSE.saturating_mul(3);
 /// Tallies also differ while holders write, erase or evict. So that calls for a pass once they have stood for this long,
 const CALM: Duration = CHECK_PAUSE.saturating_mul(2);
 /// or else after this long. No pause before another try is longer.
@@ -33,6 +35,8 @@ pub struct Passes {
     stripes: BTreeMap<Stripe, Last>,
     /// The chunks of the next check, and when they were taken.
     unchecked: (Time, BTreeMap<ChunkId, RecordKey>),
+    /// When those of the check before were taken.
+    unchecked_since: Time,
     left: Vec<Unsettled>,
     revived: Vec<Unsettled>,
     retry_pause: Duration,
@@ -46,6 +50,8 @@ pub struct Due {
     pub stripes: BTreeSet<Stripe>,
     /// The chunks to check, each with a record that has listed it.
     pub checks: BTreeMap<ChunkId, RecordKey>,
+    /// They have all been written, claimed or read since then.
+    used_since: Time,
     /// What earlier passes have left, of other stripes.
     pub retries: Vec<Unsettled>,
 }
@@ -104,6 +110,7 @@ impl Passes {
             }
         }
         if now.since(self.unchecked.0) >= CHECK_PAUSE {
+            due.used_since = replace(&mut self.unchecked_since, self.unchecked.0);
             due.checks = replace(&mut self.unchecked, (now, touched())).1;
         }
         if !due.stripes.is_empty() {
@@ -159,6 +166,13 @@ impl Passes {
     /// Makes `stripe` due.
     pub fn forget(&mut self, stripe: Stripe) {
         self.stripes.remove(&stripe);
+    }
+}
+
+impl Due {
+    /// Whether the chunks to check would be erased in time even if they were written again now, after a free.
+    pub fn are_checks_recent(&self, now: Time) -> bool {
+        now.since(self.used_since) <= RECENT
     }
 }
 

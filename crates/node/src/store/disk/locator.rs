@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, DriveGroup, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Claim, Condition, Goal, Holdings, Latecomers, Locations, Search, TICK, layout_of,
+    Claim, Condition, Goal, Health, Report, Holdings, Latecomers, Locations, Search, TICK, layout_of,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
@@ -129,15 +129,11 @@ impl Locator {
                     .inspect(|it| _ = it.send((from, Some((epoch, holdings)))));
             }
             Message::Ping => locator.links.send(from, Channel::Fragments, &Message::Pong(holder.report())),
-            Message::Pong(report) => {
-                let is_open = report.condition != Condition::Opening;
-                if locator.groups.health.borrow_mut().heard(from, report) && is_open {
-                    locator.has_started(from);
-                    // Writes may have failed while it was away.
-                    placer.readmit(|it| it == from);
-                    locator.groups.changed.send_replace(());
-                }
+            Message::PingWith(report) => {
+                locator.links.send(from, Channel::Fragments, &Message::Pong(holder.report()));
+                locator.hear(from, report, Health::was_pinged, &placer);
             }
+            Message::Pong(report) => locator.hear(from, report, Health::heard, &placer),
             Message::Renew(reads) => holder.change(|inventory| {
                 let now = clock.now();
                 for (chunk, ago) in reads.into_iter().take(MAX_ITEMS) {
@@ -216,6 +212,21 @@ impl Locator {
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
         self.links.send(node, Channel::Fragments, &Message::Ping);
+    }
+
+    /// The same, and tells it of this node's drives.
+    pub(super) fn ping_with(&self, node: NodeId, report: Report) {
+        self.links.send(node, Channel::Fragments, &Message::PingWith(report));
+    }
+
+    fn hear(&self, from: NodeId, report: Report, note: fn(&mut Health, NodeId, Report) -> bool, placer: &Placer) {
+        let is_open = report.condition != Condition::Opening;
+        if note(&mut self.groups.health.borrow_mut(), from, report) && is_open {
+            self.has_started(from);
+            // Writes may have failed while it was away.
+            placer.readmit(|it| it == from);
+            self.groups.changed.send_replace(());
+        }
     }
 
     fn begin(&self, group: &DriveGroup, chunks: usize, goal: Goal, scope: Scope) -> Search {

@@ -88,7 +88,7 @@ impl Marks {
             let round =
                 self.holder.look(|it| Round::begin(began, max_age, it, self.directory.machine().topology()));
             let (round, mut retry_pause) = (RefCell::new(round), FIRST_RETRY_PAUSE);
-            let pace = || self.pace(usage);
+            let pace = || self.pace(usage).spread(began.0 + Duration::from_millis(self.me.key.0));
             loop {
                 self.ask_owners(&round).await;
                 let is_awaited =

@@ -32,7 +32,7 @@ pub(super) struct Planning {
 
 impl Planning {
     pub(super) async fn run(self) {
-        spawn_local(ping(self.groups.clone(), self.locator.clone()));
+        spawn_local(ping(self.groups.clone(), self.locator.clone(), self.holder.clone()));
         spawn_local(ping_awaited(self.groups.clone(), self.locator.clone()));
         let mut changed = self.groups.changed.subscribe();
         loop {
@@ -127,11 +127,17 @@ impl Planning {
     }
 }
 
-async fn ping(groups: Rc<Groups>, locator: Rc<Locator>) {
+async fn ping(groups: Rc<Groups>, locator: Rc<Locator>, holder: Arc<Holder>) {
     loop {
         let are_watched = groups.topology().is_large();
         let nodes = groups.health.borrow_mut().pings(are_watched);
-        nodes.into_iter().for_each(|node| locator.ping(node));
+        for node in nodes {
+            // If both did, both would leave the next to the other.
+            match groups.me < node && groups.health.borrow().has_answered(node) {
+                true => locator.ping_with(node, holder.report()),
+                false => locator.ping(node),
+            }
+        }
         groups.rest(PING_INTERVAL).await;
     }
 }

@@ -38,6 +38,8 @@ pub(super) enum Message {
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),
     Ping,
+    /// A ping with the sender's own report. It says that the one before was answered.
+    PingWith(Report),
     Pong(Report),
 }
 

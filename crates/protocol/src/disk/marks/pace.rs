@@ -58,6 +58,14 @@ impl RoundPace {
         Self { period: MIN_PERIOD, ..self }
     }
 
+    /// The same for a round that began at `phase`, on a clock that differs from holder to holder by chance.
+    ///
+    /// The longest periods end at whole multiples on that clock. Holders that have started together would otherwise keep asking together.
+    pub fn spread(self, phase: Duration) -> Self {
+        let past = Duration::from_millis((phase.as_millis() % MAX_PERIOD.as_millis()) as u64);
+        Self { period: if self.period == MAX_PERIOD { MIN_PERIOD.max(MAX_PERIOD - past) } else { self.period }, ..self }
+    }
+
     /// How long to wait before asking again, if the last round began `elapsed` ago and the next is not due.
     ///
     /// Ask again after a write too, if the drives are [nearly full](Self::is_nearly_full).
@@ -116,6 +124,14 @@ mod tests {
 
         assert!(pace.wait(Duration::ZERO, CAPACITY / 100, used).is_some());
         assert!(pace.wait(Duration::ZERO, CAPACITY / 64, used).is_none());
+    }
+
+    #[test]
+    fn holders_of_a_large_cluster_ask_every_forty_seconds_and_each_at_its_own_time() {
+        let pace = RoundPace::new(400, 128, Duration::ZERO, 0, CAPACITY);
+        let next = |began| began + period(pace.spread(Duration::from_secs(began)), 0).0.as_secs();
+
+        assert_eq!([3, 25, 40, 81].map(next), [40, 40, 80, 120]);
     }
 
     #[test]

@@ -136,6 +136,38 @@ fn a_node_that_falls_silent_is_out_sooner_than_one_that_has_said_that_it_stops()
     assert_eq!([Standing::Away, Standing::Gone].map(|it| seconds_until(it, true)), [0, 30].map(Some));
 }
 
+#[test]
+fn a_node_that_reports_with_its_own_pings_is_not_pinged_and_its_silence_shows_as_soon() {
+    let (mut health, member) = (Health::new(Duration::from_secs(30)), member(node(1), "b", None));
+    health.standing(at(0.0), &member);
+    for _ in 0..3 {
+        health.was_pinged(node(1), Report { condition: Condition::Working(Fill::Low), ..Report::default() });
+        assert_eq!(health.pings(false), []);
+    }
+
+    for standing in [Standing::Up(Fill::Low), Standing::Away] {
+        assert_eq!(health.pings(false), [node(1)]);
+        assert!(!health.has_answered(node(1)));
+        assert_eq!(health.standing(at(0.0), &member), standing);
+    }
+}
+
+#[test]
+fn watched_drives_are_asked_at_once_when_one_slows_down_and_no_more_often_while_all_are_slow() {
+    let mut health = Health::new(Duration::from_secs(30));
+    let report = |millis| Report { condition: Condition::Working(Fill::Low), write_time: Duration::from_millis(millis), ..Report::default() };
+    for id in [1, 1, 2, 2].map(node) {
+        health.standing(at(0.0), &member(id, "b", None));
+        health.heard(id, report(1));
+    }
+
+    health.heard(node(1), report(500));
+    assert_eq!(health.pings(true), [node(2)]);
+
+    health.heard(node(2), report(500));
+    assert_eq!(health.pings(true), []);
+}
+
 fn target(me: u64, layout: &str, nodes: &[u64]) -> Target {
     let nodes = nodes.iter().copied().map(node).collect();
     Target { me: node(me), layout: layout.parse().unwrap(), nodes, leaving: Vec::new(), unable: Vec::new() }

@@ -2,7 +2,8 @@
 //! [`Target`] decides, and [`Passes`] says when.
 //!
 //! A pass goes through the marks, pinned and recent records first, and asks each group about many chunks at once. Marks
-//! are refreshed before its first write, so that nothing that was freed is written again.
+//! are refreshed before its first write, so that nothing that was freed is written again. Chunks that have just been
+//! used do without that, since a holder that is late would otherwise have every owner asked.
 
 mod steps;
 
@@ -220,7 +221,7 @@ impl Reconciler {
                 checks.iter().flat_map(|(chunk, record)| self.kept_for(&Witness::of(**chunk, **record)));
             let doubtful = self.check(kept.collect(), pass).await;
             seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk, true)));
-            self.visit(doubtful, pass).await;
+            self.visit(doubtful, due.are_checks_recent(self.groups.clock.now()), pass).await;
         }
         let retries = due.retries.iter().map(|it| (Witness::of(it.chunk, it.record), Some(it)));
         let all = (!due.stripes.is_empty()).then(|| {
@@ -239,12 +240,12 @@ impl Reconciler {
                 }
             }
             if batch.len() >= MAX_ITEMS {
-                self.visit(std::mem::take(&mut batch), pass).await;
+                self.visit(std::mem::take(&mut batch), false, pass).await;
             } else if retry.is_none() {
                 yield_now().await;
             }
         }
-        self.visit(batch, pass).await;
+        self.visit(batch, false, pass).await;
     }
 
     /// The chunks of `witness` in its order, each once for each of its stripes.
@@ -265,39 +266,35 @@ impl Reconciler {
 
     /// Those of `chunks` of which this node or the next holder has anything but its own fragment.
     async fn check(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Kept> {
-        let mut doubtful = Vec::new();
-        for (stripe, chunks) in by_stripe(chunks) {
-            let Some(group) = self.groups.in_force(stripe) else { continue };
-            let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
-            let mut places =
-                Vec::from_iter(group.holders.iter().map(|it| self.groups.life(*it)).zip(fragments));
-            places.retain(|(node, _)| pass.expects(stripe, *node));
-            let Some(own) = places.iter().position(|(node, _)| *node == self.groups.me) else {
-                doubtful.extend(chunks);
-                continue;
-            };
-            let next = places[(own + 1) % places.len()];
-            // A check comes later than the next reports do, so the tallies count these chunks.
-            if pass.outlines.get(&stripe).is_some_and(|it| it.are_even(self.groups.me, next.0)) {
-                doubtful.extend(chunks.into_iter().filter(|(_, it)| it.own != [places[own].1]));
-                continue;
-            }
-            let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
-            let is_right =
-                |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);
-            doubtful
-                .extend(chunks.into_iter().zip(found).filter(|(it, at)| !is_right(&it.1, at)).map(|it| it.0));
-        }
-        let mut doubtful =
-            Vec::from_iter(doubtful.into_iter().map(|(_, it)| Kept { is_from_check: true, ..it }));
+        // Most stripes have the same next holder, and questions that leave together wake it once.
+        let each = by_stripe(chunks).into_iter().map(|(stripe, chunks)| self.check_stripe(stripe, chunks, pass));
+        let doubtful = join_all(each).await.into_iter().flatten();
+        let mut doubtful = Vec::from_iter(doubtful.map(|(_, it)| Kept { is_from_check: true, ..it }));
         doubtful.sort_by_key(|it| it.stored.position);
         doubtful
     }
 
+    async fn check_stripe(&self, stripe: Stripe, mut chunks: Vec<(usize, Kept)>, pass: &Pass) -> Vec<(usize, Kept)> {
+        let Some(group) = self.groups.in_force(stripe) else { return Vec::new() };
+        let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
+        let mut places = Vec::from_iter(group.holders.iter().map(|it| self.groups.life(*it)).zip(fragments));
+        places.retain(|(node, _)| pass.expects(stripe, *node));
+        let Some(own) = places.iter().position(|(node, _)| *node == self.groups.me) else { return chunks };
+        let next = places[(own + 1) % places.len()];
+        // A check comes later than the next reports do, so the tallies count these chunks.
+        if pass.outlines.get(&stripe).is_some_and(|it| it.are_even(self.groups.me, next.0)) {
+            chunks.retain(|(_, it)| it.own != [places[own].1]);
+            return chunks;
+        }
+        let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
+        let is_right = |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);
+        chunks.into_iter().zip(found).filter(|(it, at)| !is_right(&it.1, at)).map(|it| it.0).collect()
+    }
+
     /// Settles `chunks` in their order, or leaves them for later.
-    async fn visit(&self, chunks: Vec<Kept>, pass: &Pass) {
+    async fn visit(&self, chunks: Vec<Kept>, are_recent: bool, pass: &Pass) {
         let mut open = self.open_among(chunks, pass).await;
-        if !open.is_empty() && !pass.fresh_marks.initialized() {
+        if !open.is_empty() && !are_recent && !pass.fresh_marks.initialized() {
             // Meanwhile, writes that were under way end too.
             pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
             open = self.open_among(open.into_iter().map(|(kept, ..)| kept).collect(), pass).await;
