@@ -103,7 +103,7 @@ impl Sessions {
                 break;
             };
             if (is_due || noted.elapsed() >= MAX_PATIENCE)
-                && Box::pin(self.attempt_replacement(&session, place)).await.is_some()
+                && Box::pin(self.attempt_replacement(&session, place, pause > STEP_TIME)).await.is_some()
             {
                 break;
             }
@@ -126,7 +126,12 @@ impl Sessions {
     }
 
     /// It is `None` if that should be tried again.
-    async fn attempt_replacement(self: &Rc<Self>, session: &SessionId, place: Place) -> Option<()> {
+    async fn attempt_replacement(
+        self: &Rc<Self>,
+        session: &SessionId,
+        place: Place,
+        is_repeat: bool,
+    ) -> Option<()> {
         let (Place { epoch, index, want, reference }, store) = (place, &self.holdings.store);
         let (part, memory) = (want.chunk, store.memory());
         let arrival =
@@ -144,7 +149,7 @@ impl Sessions {
         memory.admit(&chunk);
         drop((original, chunk));
         // The original is erased once it is not listed, so the copy must be on the drives before.
-        timeout(MAX_PAUSE, store.disks().secure(copy, part, reference))
+        timeout(MAX_PAUSE, store.disks().secure(copy, part, reference, is_repeat))
             .await
             .ok()
             .filter(|is_there| *is_there)?;

@@ -152,3 +152,37 @@ fn a_drain_hands_small_fragments_over_many_at_a_time() {
         Ok(())
     });
 }
+
+#[test]
+fn the_small_copies_of_rewinds_reach_the_drives_without_a_search() {
+    const SESSIONS: u64 = 100;
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+        let mut sessions = Vec::new();
+        for number in 0..SESSIONS {
+            let session = sessions.push_mut(sim.cache(0).open(&format!("agent-{number}")).await?);
+            session.append(Vec::from([2 * number, 2 * number + 1].map(|it| block(it, 64)))).await?;
+        }
+        sim.rest(15).await;
+        let idle = sim.work_during(sim.rest(5)).await;
+
+        let rewinding = async {
+            for session in &sessions {
+                session.truncate(1).await.unwrap();
+            }
+            sim.rest(5).await;
+        };
+        let busy = sim.work_during(rewinding).await;
+
+        let [busy, idle] = [busy, idle].map(|it| it.sent["Fragments"].messages);
+        assert!(busy < idle + SESSIONS, "{busy} messages against {idle}");
+        sim.rest(30).await;
+        sim.flush_memory().await?;
+        sim.set_all_drives(1, Some(DriveFault::Failed));
+        for number in 0..SESSIONS {
+            let found = sim.cache(2).read(&format!("agent-{number}")).await?;
+            assert!([block(2 * number, 64).1].into_iter().eq(found.iter().map(|it| it.data())));
+        }
+        Ok(())
+    });
+}

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, DriveGroup, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Claim, Condition, Goal, Health, Report, Holdings, Latecomers, Locations, Search, TICK, layout_of,
+    Claim, Condition, Goal, Health, Holdings, Latecomers, Locations, Report, Search, TICK, layout_of,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
@@ -219,7 +219,13 @@ impl Locator {
         self.links.send(node, Channel::Fragments, &Message::PingWith(report));
     }
 
-    fn hear(&self, from: NodeId, report: Report, note: fn(&mut Health, NodeId, Report) -> bool, placer: &Placer) {
+    fn hear(
+        &self,
+        from: NodeId,
+        report: Report,
+        note: fn(&mut Health, NodeId, Report) -> bool,
+        placer: &Placer,
+    ) {
         let is_open = report.condition != Condition::Opening;
         if note(&mut self.groups.health.borrow_mut(), from, report) && is_open {
             self.has_started(from);

@@ -86,6 +86,8 @@ const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
 const FLUSH_TIME: Duration = Duration::from_secs(20);
 const CLOSE_TIME: Duration = Duration::from_secs(2);
+/// Writing a copy of this size costs hardly more than asking whether the drives have it, which at first they rarely do.
+const MAX_UNSOUGHT_BYTES: u32 = 16 << 10;
 
 /// This node's part in the disk tier.
 pub(crate) struct Disks {
@@ -272,7 +274,13 @@ impl Disks {
     /// Writes `copy`, which is in memory, unless the drives have it. Returns whether it then outlasts as many losses as `original`.
     ///
     /// They keep it for as long as the session lists either. It counts as continuing blocks that are on the drives.
-    pub(crate) async fn secure(&self, copy: ChunkRef, original: ChunkRef, reference: Reference) -> bool {
+    pub(crate) async fn secure(
+        &self,
+        copy: ChunkRef,
+        original: ChunkRef,
+        reference: Reference,
+        is_repeat: bool,
+    ) -> bool {
         let claim = Claim { replaces: Some(original.id), ..Claim::of(RecordKey::of(&reference.session)) };
         let is_there = async || {
             self.writer.until(|| !self.writer.is_queued(copy.id)).await;
@@ -288,11 +296,14 @@ impl Disks {
                     || found.unheard.iter().all(is_away) && Some(surplus) >= found.locations[1].surplus()
             })
         };
-        if is_there().await {
+        if (is_repeat || copy.bytes > MAX_UNSOUGHT_BYTES) && is_there().await {
             return true;
         }
-        if !self.writer.is_queued(copy.id) && self.writer.admit(copy.bytes.into()) {
-            self.writer.push(vec![(copy, reference.clone())]);
+        if !self.writer.is_queued(copy.id)
+            && self.writer.admit(copy.bytes.into())
+            && self.writer.write_now(copy, reference, claim).await
+        {
+            return true;
         }
         self.writer.hurry(copy.id).await;
         is_there().await

@@ -67,6 +67,15 @@ struct Unwritten {
     cached: Cached,
     chunk: ChunkId,
     queued: Rc<Counts>,
+    order: Option<Rc<Order>>,
+}
+
+/// Somebody waits for this write.
+struct Order {
+    /// In place of that of an append.
+    claim: Claim,
+    /// Every holder of the group has taken its fragment.
+    is_whole: Cell<bool>,
 }
 
 /// What has come of one attempt to write a batch.
@@ -77,14 +86,16 @@ enum Outcome {
     /// They would not outlast the loss of a host, and could if they were cut anew for the holders that are left.
     Exposed,
     Written,
+    /// And on every holder of their group.
+    Whole,
 }
 
 /// One fragment of each chunk of a batch.
 #[derive(Clone)]
 struct BatchPart {
     batch: Arc<Vec<(Encoded, ChunkRef, Reference)>>,
-    /// For each. If that is for another session which shares the chunk, the holder's next census corrects it.
-    are_pinned: Arc<[bool]>,
+    /// For each. If its pin is that of another session which shares the chunk, the holder's next census corrects it.
+    claims: Arc<[Claim]>,
     stripe: Stripe,
     fragment: Fragment,
     reason: Reason,
@@ -194,6 +205,18 @@ impl Writer {
 
     /// `chunks` have stripes, and their references are all of one session.
     pub(super) fn push(&self, chunks: Vec<(ChunkRef, Reference)>) {
+        self.push_for(chunks, None);
+    }
+
+    /// Writes `chunk` for `claim`, and [hurries](Self::hurry) it. Returns whether every holder of its group has taken both.
+    pub(super) async fn write_now(&self, chunk: ChunkRef, reference: Reference, claim: Claim) -> bool {
+        let order = Rc::new(Order { claim, is_whole: false.into() });
+        self.push_for(vec![(chunk, reference)], Some(order.clone()));
+        self.hurry(chunk.id).await;
+        order.is_whole.get()
+    }
+
+    fn push_for(&self, chunks: Vec<(ChunkRef, Reference)>, order: Option<Rc<Order>>) {
         let Some(session) = chunks.first().map(|(_, reference)| Arc::new(reference.session.clone())) else {
             return;
         };
@@ -202,7 +225,8 @@ impl Writer {
         for (chunk, reference) in chunks {
             *self.queued.borrow_mut().entry(chunk.id).or_default() += 1;
             let cached = self.memory.refer(&session, chunk, Class::Unwritten);
-            let bytes = Unwritten { cached, chunk: chunk.id, queued: self.queued.clone() };
+            let bytes =
+                Unwritten { cached, chunk: chunk.id, queued: self.queued.clone(), order: order.clone() };
             queue.push(self.clock.now(), chunk, reference, bytes);
         }
         if queue.poll_timeout() != due {
@@ -316,13 +340,23 @@ impl Writer {
         let (batch, references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
         let batch = self.without_rotten(batch).await;
         let mut takers = Vec::new();
+        let orders = Vec::from_iter(references.iter().filter_map(|it| Some((it, it.bytes.order.as_ref()?))));
+        let order_of = |(_, chunk, reference): &(Chunk, ChunkRef, Reference)| {
+            orders.iter().find(|(it, _)| it.chunk == *chunk && it.reference == *reference).map(|it| it.1)
+        };
+        let claim = |it: &(Chunk, ChunkRef, Reference)| Claim {
+            is_pinned: self.memory.is_of_pinned_session(it.1.id),
+            ..order_of(it).map_or_else(|| Claim::of(RecordKey::of(&it.2.session)), |order| order.claim)
+        };
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {
-                let outcome = self.attempt(stripe, &batch, &mut takers).await;
+                let outcome =
+                    self.attempt(stripe, &batch, batch.iter().map(claim).collect(), &mut takers).await;
                 if outcome != Outcome::Unreadable {
                     unwritten = bytes - batch.iter().map(|(_, chunk, _)| size(chunk)).sum::<u64>();
                 }
-                if outcome == Outcome::Written {
+                batch.iter().filter_map(order_of).for_each(|it| it.is_whole.set(outcome == Outcome::Whole));
+                if matches!(outcome, Outcome::Written | Outcome::Whole) {
                     break;
                 }
             }
@@ -363,6 +397,7 @@ impl Writer {
         &self,
         stripe: Stripe,
         batch: &[(Chunk, ChunkRef, Reference)],
+        claims: Arc<[Claim]>,
         taken: &mut Vec<Place>,
     ) -> Outcome {
         let choose = || {
@@ -382,12 +417,9 @@ impl Writer {
         };
         let is_urgent = self.queue.borrow().is_urgent() || self.memory.awaits_writes();
         let urgency = if is_urgent { Urgency::Turn } else { Urgency::Background };
-        let are_pinned = Arc::<[_]>::from_iter(
-            batch.iter().map(|(_, chunk, _)| self.memory.is_of_pinned_session(chunk.id)),
-        );
         let writes = places.iter().filter(|it| !taken.contains(it)).map(async |&(holder, fragment)| {
-            let (batch, are_pinned) = (batch.clone(), are_pinned.clone());
-            let part = BatchPart { batch, are_pinned, stripe, fragment, reason: Reason::New };
+            let (batch, claims) = (batch.clone(), claims.clone());
+            let part = BatchPart { batch, claims, stripe, fragment, reason: Reason::New };
             self.placer.give(Arc::new(part), holder, urgency).await.map(|()| (holder, fragment))
         });
         let (began, receipts) = (Instant::now(), join_all(writes).await);
@@ -412,7 +444,9 @@ impl Writer {
                 .borrow_mut()
                 .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }
-        Outcome::Written
+        let group = self.groups.of(stripe);
+        let is_whole = count == places.len() && places.iter().map(|(node, _)| &node.key).eq(&group.holders);
+        if is_whole { Outcome::Whole } else { Outcome::Written }
     }
 }
 
@@ -440,12 +474,11 @@ impl Drop for Unwritten {
 
 impl Payload for BatchPart {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
-        let Self { batch, are_pinned, stripe, fragment, .. } = self;
-        let fragments = batch.iter().zip(&**are_pinned).map(|((encoded, chunk, reference), &is_pinned)| {
+        let Self { batch, claims, stripe, fragment, .. } = self;
+        let fragments = batch.iter().zip(&**claims).map(|((encoded, chunk, reference), &claim)| {
             let (id, parts) = (FragmentId { chunk: chunk.id, fragment: *fragment }, encoded.parts(*fragment));
             let bytes = parts.iter().map(|part| part.len() as u32).sum();
             let (namespace, position) = (reference.session.namespace.clone(), reference.position);
-            let claim = Claim { is_pinned, ..Claim::of(RecordKey::of(&reference.session)) };
             (Put { stored: Stored { id, stripe: *stripe, bytes, namespace, position }, claim }, parts)
         });
         fragments.unzip()

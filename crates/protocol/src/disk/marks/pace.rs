@@ -63,7 +63,10 @@ impl RoundPace {
     /// The longest periods end at whole multiples on that clock. Holders that have started together would otherwise keep asking together.
     pub fn spread(self, phase: Duration) -> Self {
         let past = Duration::from_millis((phase.as_millis() % MAX_PERIOD.as_millis()) as u64);
-        Self { period: if self.period == MAX_PERIOD { MIN_PERIOD.max(MAX_PERIOD - past) } else { self.period }, ..self }
+        Self {
+            period: if self.period == MAX_PERIOD { MIN_PERIOD.max(MAX_PERIOD - past) } else { self.period },
+            ..self
+        }
     }
 
     /// How long to wait before asking again, if the last round began `elapsed` ago and the next is not due.

@@ -155,7 +155,11 @@ fn a_node_that_reports_with_its_own_pings_is_not_pinged_and_its_silence_shows_as
 #[test]
 fn watched_drives_are_asked_at_once_when_one_slows_down_and_no_more_often_while_all_are_slow() {
     let mut health = Health::new(Duration::from_secs(30));
-    let report = |millis| Report { condition: Condition::Working(Fill::Low), write_time: Duration::from_millis(millis), ..Report::default() };
+    let report = |millis| Report {
+        condition: Condition::Working(Fill::Low),
+        write_time: Duration::from_millis(millis),
+        ..Report::default()
+    };
     for id in [1, 1, 2, 2].map(node) {
         health.standing(at(0.0), &member(id, "b", None));
         health.heard(id, report(1));

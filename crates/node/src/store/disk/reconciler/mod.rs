@@ -267,14 +267,20 @@ impl Reconciler {
     /// Those of `chunks` of which this node or the next holder has anything but its own fragment.
     async fn check(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Kept> {
         // Most stripes have the same next holder, and questions that leave together wake it once.
-        let each = by_stripe(chunks).into_iter().map(|(stripe, chunks)| self.check_stripe(stripe, chunks, pass));
+        let each =
+            by_stripe(chunks).into_iter().map(|(stripe, chunks)| self.check_stripe(stripe, chunks, pass));
         let doubtful = join_all(each).await.into_iter().flatten();
         let mut doubtful = Vec::from_iter(doubtful.map(|(_, it)| Kept { is_from_check: true, ..it }));
         doubtful.sort_by_key(|it| it.stored.position);
         doubtful
     }
 
-    async fn check_stripe(&self, stripe: Stripe, mut chunks: Vec<(usize, Kept)>, pass: &Pass) -> Vec<(usize, Kept)> {
+    async fn check_stripe(
+        &self,
+        stripe: Stripe,
+        mut chunks: Vec<(usize, Kept)>,
+        pass: &Pass,
+    ) -> Vec<(usize, Kept)> {
         let Some(group) = self.groups.in_force(stripe) else { return Vec::new() };
         let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
         let mut places = Vec::from_iter(group.holders.iter().map(|it| self.groups.life(*it)).zip(fragments));
@@ -287,7 +293,8 @@ impl Reconciler {
             return chunks;
         }
         let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
-        let is_right = |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);
+        let is_right =
+            |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);
         chunks.into_iter().zip(found).filter(|(it, at)| !is_right(&it.1, at)).map(|it| it.0).collect()
     }
 
