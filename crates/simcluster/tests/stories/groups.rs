@@ -368,3 +368,42 @@ fn chunks_that_are_checked_while_their_group_shrinks_get_their_parity_back() {
         Ok(())
     });
 }
+
+#[test]
+fn a_host_that_returns_empty_gets_what_is_lost_before_what_others_have_made_meanwhile() {
+    const EACH: u64 = 200;
+    story(async || {
+        let shape = Shape::with_drives(3).arg("--lease=2s").arg("--cache-stripe=1+1");
+        let sim = Sim::start(shape.arg("--cache-disk-rate=1MB")).await;
+        sim.rest(3).await;
+        for number in 0..3 * EACH {
+            let session = sim.cache(number as usize % 3).open(&format!("agent-{}", number % 60)).await?;
+            session.append(vec![block(number, 32 << 10)]).await?;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        sim.rest(20).await;
+        let count = async |hosts: &[usize]| {
+            anyhow::Ok(
+                holders(&sim).await?.iter().filter(|it| hosts.contains(it.0)).map(|it| it.1).sum::<u64>(),
+            )
+        };
+        let before = count(&[1, 2]).await?;
+        sim.kill(0);
+        sim.wipe_drives(0)?;
+        let has_begun = async || (count(&[1, 2]).await? > before + EACH / 2).then_some(()).context("too few");
+        sim.eventually(has_begun).await?;
+
+        sim.restart(0);
+        sim.host_ready(0).await?;
+
+        let mut counts = Vec::new();
+        let is_filling = async || {
+            counts.push(count(&[1, 2]).await?);
+            (count(&[0]).await? > EACH / 2).then_some(()).context("too few")
+        };
+        sim.eventually(is_filling).await?;
+        ensure!(counts.is_sorted(), "the others have given fragments up: {counts:?}");
+        let is_whole = async || (count(&[0]).await? == 2 * EACH).then_some(()).context("some are missing");
+        sim.eventually(is_whole).await
+    });
+}

@@ -42,7 +42,7 @@ const MAX_WINDOW: usize = 16;
 const MIN_PACK_BYTES: u64 = 1 << 10;
 const MAX_PACK_BYTES: u64 = 256 << 10;
 /// A pack that has taken no longer allows one of twice its size.
-const QUICK_PACK: Duration = SLOW_PACK.checked_div(4).expect("that is not zero");
+const QUICK_PACK: Duration = Duration::from_millis(200);
 /// Packs that are under way together share a slow drive, and might all time out. One that takes this long narrows the window, and the packs.
 const SLOW_PACK: Duration = READ_TIMEOUT.checked_div(4).expect("that is not zero");
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,6 +84,8 @@ struct Pass {
     next_look: Cell<Option<Instant>>,
     fresh_marks: OnceCell<()>,
     left: RefCell<Vec<Unsettled>>,
+    /// Those that wait for the end of the repairs, since both fill the same new holders. It is `None` if they need not.
+    moves: RefCell<Option<Vec<Kept>>>,
     /// Later chunks are no more recent, so a holder without room is not asked again for the same.
     refusals: RefCell<Vec<(NodeId, Option<Namespace>, Reason)>>,
     written: Cell<u64>,
@@ -132,6 +134,7 @@ impl Reconciler {
                 next_look,
                 fresh_marks,
                 left,
+                moves: (!self.is_leaving()).then(Vec::new).into(),
                 refusals,
                 written,
                 writes,
@@ -246,6 +249,10 @@ impl Reconciler {
             }
         }
         self.visit(batch, false, pass).await;
+        let mut moves = pass.moves.take().into_iter().flatten().peekable();
+        while moves.peek().is_some() {
+            self.visit(moves.by_ref().take(MAX_ITEMS).collect(), false, pass).await;
+        }
     }
 
     /// The chunks of `witness` in its order, each once for each of its stripes.
@@ -305,6 +312,15 @@ impl Reconciler {
             // Meanwhile, writes that were under way end too.
             pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
             open = self.open_among(open.into_iter().map(|(kept, ..)| kept).collect(), pass).await;
+        }
+        if let Some(moves) = &mut *pass.moves.borrow_mut() {
+            let is_move = |(kept, found, survey): &mut Open| {
+                matches!(
+                    survey.target.step(kept.maker(), &kept.own, found),
+                    Step::Write { is_repair: false, .. }
+                )
+            };
+            moves.extend(open.extract_if(.., is_move).map(|(kept, ..)| kept));
         }
         if self.is_leaving() {
             // A session's fragments all go to one host, which also reads each back. In any order, several share that work.
