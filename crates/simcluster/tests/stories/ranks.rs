@@ -87,24 +87,32 @@ async fn take_turn(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize
     try_join_all(engine.iter().enumerate().map(take)).await
 }
 
+async fn compare_commits(hosts: usize, held: u64) -> Result<()> {
+    let sim = Sim::start(Shape::in_memory(hosts)).await;
+    for len in SIZES {
+        let mut commits = Vec::new();
+        for (first, engine) in [(len as u64, vec![sim.cache(0)]), (len as u64 + 100, engine(0).await?)] {
+            let name = format!("agent-{first}");
+            take_turn(&engine, &name, first..first + held, len).await?;
+            sim.rest(2).await;
+            let turn = async { drop(take_turn(&engine, &name, first..first + held + 2, len).await.unwrap()) };
+            commits.push(sim.work_during(turn).await.commits);
+            expect(&engine, &name, first..first + held + 2, len).await?;
+        }
+        ensure!(commits[0] > 0 && commits[1] <= commits[0], "one rank and several commit {commits:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn ranks_make_as_many_commits_as_one() {
-    story(async || {
-        let sim = Sim::start(Shape::in_memory(3)).await;
-        for len in SIZES {
-            let mut commits = Vec::new();
-            for (first, engine) in [(len as u64, vec![sim.cache(0)]), (len as u64 + 100, engine(0).await?)] {
-                let name = format!("agent-{first}");
-                take_turn(&engine, &name, first..first + 10, len).await?;
-                sim.rest(2).await;
-                let turn = async { drop(take_turn(&engine, &name, first..first + 12, len).await.unwrap()) };
-                commits.push(sim.work_during(turn).await.commits);
-                expect(&engine, &name, first..first + 12, len).await?;
-            }
-            ensure!(commits[0] > 0 && commits[1] <= commits[0], "one rank and several commit {commits:?}");
-        }
-        Ok(())
-    });
+    story(async || compare_commits(3, 10).await);
+}
+
+/// Lookups count too. With several hosts, their number would depend on where the keys fall.
+#[test]
+fn ranks_that_look_in_other_sessions_make_as_many_commits_as_one() {
+    story(async || compare_commits(1, 2).await);
 }
 
 #[test]
