@@ -28,3 +28,9 @@ But the check undoes a drain after 5 s, and so few ended. Some runs therefore ga
 
 Each of the four misses was a search by keys during a SIGTERM that took between 0.4 and 0.9 s and ended early. Three were on the node that was stopping. After the fourth, the next search found all.
 The likely cause is that a lookup waits 250 ms and a read of manifests 500 ms, however busy a peer that still answers is. Lookups that outlasted their limit were logged, but none was tied to a miss, and no fix was tried.
+
+Two causes of such a miss were later shown in the simulator, and fixed. Neither is proved to be that of these runs.
+
+- A search [asked a host that had just passed the session on](waiting-resolve-misses-a-handed-over-session.md), and did not look again.
+- Manifests were given up after 500 ms, twice, although the bytes would have had 2 s. The second attempt now has 2 s too, and ends once enough fragments have come, so a hung holder no longer delays it.
+  The test is `a_search_by_keys_waits_as_long_for_a_drive_as_a_read_by_name`.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use tensorkeel_simcluster::{Shape, Sim, block, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, key, story};
 use tokio::time::Instant;
 
 async fn start(hosts: usize, rate: &str) -> Sim {
@@ -72,6 +72,26 @@ fn a_rolling_restart_misses_nothing_that_was_written_during_it() {
         sim.terminate(2).await?;
 
         assert_eq!(sim.cache(0).read("agent").await?.len(), 8);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_search_by_keys_waits_as_long_for_a_drive_as_a_read_by_name() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        sim.cache(0).open("agent").await?.append(blocks(0..40)).await?;
+        sim.cache(0).put(blocks(1000..1040)).await?;
+        sim.rest(5).await;
+        sim.flush_memory().await?;
+        sim.rest(60).await;
+        (0..4).for_each(|host| sim.set_drive(host, 0, Some(DriveFault::Slow(Duration::from_millis(900)))));
+
+        for numbers in [0..40, 1000..1040] {
+            let keys = Vec::from_iter(numbers.map(key));
+            assert_eq!(sim.cache(2).prefix_len(&keys).await?, 40);
+            assert_eq!(sim.cache(1).resolve(&keys).await?.len(), 40);
+        }
         Ok(())
     });
 }

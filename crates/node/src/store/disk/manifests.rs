@@ -3,7 +3,7 @@
 //! That is nearly always in the first page of the first fragment. If not, or if that is lacking, it is put together
 //! from the starts of all the fragments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,10 @@ use crate::store::incoming::describes;
 const USUAL_HEADER_BYTES: u32 = 3600;
 const FRAGMENTS_IN_A_REQUEST: usize = 32;
 const REQUESTS_AT_ONCE: usize = 16;
-const TIMEOUT: Duration = Duration::from_millis(500);
+/// For the first fragment, which the others can stand in for.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
+/// For all of them. The chunk is then missed, so it is no less than a read of its bytes is given.
+const LAST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The blocks of each of `chunks` that can be restored from its `locations`.
 pub(super) async fn read(
@@ -37,8 +40,9 @@ pub(super) async fn read(
                 by_holder.entry(holder).or_default().push((place, FragmentId { chunk: chunk.id, fragment }));
             }
         }
-        let len = if is_thorough { MAX_HEADER_BYTES } else { USUAL_HEADER_BYTES };
-        for (place, starts) in read_starts(exchange, by_holder, len).await {
+        let (len, limit) =
+            if is_thorough { (MAX_HEADER_BYTES, LAST_TIMEOUT) } else { (USUAL_HEADER_BYTES, FIRST_TIMEOUT) };
+        for (place, starts) in read_starts(exchange, by_holder, len, limit).await {
             let blocks = match is_thorough {
                 true => Decoder::new(starts).map(|(blocks, _)| blocks),
                 false => blocks_in(slice(&starts[0].1)),
@@ -49,24 +53,36 @@ pub(super) async fn read(
     found
 }
 
+/// It waits for no further holder once each chunk has enough.
 async fn read_starts(
     exchange: &Exchange,
     by_holder: BTreeMap<NodeId, Vec<(usize, FragmentId)>>,
     len: u32,
+    limit: Duration,
 ) -> BTreeMap<usize, Vec<(Fragment, Bytes)>> {
+    let mut lacking = BTreeSet::from_iter(by_holder.values().flatten().map(|(place, _)| *place));
     let requests = by_holder
         .iter()
         .flat_map(|(holder, all)| all.chunks(FRAGMENTS_IN_A_REQUEST).map(|it| (*holder, it.to_vec())));
     let answers =
         stream::iter(Vec::from_iter(requests)).map(async |(holder, asked): (_, Vec<(usize, FragmentId)>)| {
             let read = exchange.read_starts(holder, asked.iter().map(|(_, id)| *id).collect(), len);
-            asked.into_iter().zip(timeout(TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default())
+            asked.into_iter().zip(timeout(limit, read).await.ok().and_then(Result::ok).unwrap_or_default())
         });
-    let mut starts = BTreeMap::<_, Vec<_>>::new();
-    for ((place, id), bytes) in
-        answers.buffer_unordered(REQUESTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten()
+    let (mut answers, mut starts) =
+        (answers.buffer_unordered(REQUESTS_AT_ONCE), BTreeMap::<_, Vec<_>>::new());
+    while !lacking.is_empty()
+        && let Some(answer) = answers.next().await
     {
-        bytes.into_iter().for_each(|bytes| starts.entry(place).or_default().push((id.fragment, bytes)));
+        for ((place, id), bytes) in answer.filter_map(|(asked, bytes)| Some((asked, bytes?))) {
+            let read = starts.entry(place).or_default();
+            if read.iter().all(|(fragment, _)| *fragment != id.fragment) {
+                read.push((id.fragment, bytes));
+            }
+            if read.len() >= id.fragment.needed() {
+                lacking.remove(&place);
+            }
+        }
     }
     starts
 }
