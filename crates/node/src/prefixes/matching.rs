@@ -393,6 +393,17 @@ impl Search<'_> {
             || Box::pin(self.follow_displaced()).await
     }
 
+    /// The nodes that were indexed at the next key have not had it. Returns whether others are now, since its session has moved.
+    pub(super) async fn has_session_moved(&mut self) -> bool {
+        let (at, me) = (self.len, self.prefixes.peers.me());
+        let listing =
+            self.listings.get(&at).filter(|it| !it.is_crowded && it.nodes.iter().any(|it| *it != me));
+        let Some(before) = listing.map(|it| it.nodes.clone()) else { return false };
+        self.listings.remove(&at);
+        self.look_up(at..at + 1).await;
+        self.listings[&at].nodes.iter().any(|node| !before.contains(node))
+    }
+
     pub(super) fn note_claims(&mut self, node: NodeId, matches: &[Match]) {
         self.claims
             .extend(matches.iter().filter(|found| found.is_on_disk).map(|found| (node, found.clone())));

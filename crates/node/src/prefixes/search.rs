@@ -38,6 +38,8 @@ const ROOM_WAIT: Duration = Duration::from_secs(4);
 const ROOM_RETRY: Duration = Duration::from_millis(100);
 /// How long it waits at its start for a reservation that needs the memory of views.
 const YIELD_WAIT: Duration = Duration::from_secs(2);
+/// How many moves of a session it follows.
+const MAX_MOVES: u32 = 3;
 /// It leaves this fraction of its time for the answer, if turns are waiting to be admitted.
 const EARLY_DIVISOR: u32 = 16;
 
@@ -259,9 +261,11 @@ impl Search<'_> {
         self.note_claims(self.prefixes.peers.me(), &matches);
         self.follow_best(matches).await;
         self.walk().await;
+        let mut moves = 0..MAX_MOVES;
         while self.is_open() {
             let may_go_further = self.follow_chains().await
                 || self.is_open() && self.follow_sessions().await
+                || self.is_open() && moves.next().is_some() && Box::pin(self.has_session_moved()).await
                 || self.is_open() && self.confirm_absence().await;
             if !may_go_further {
                 return;

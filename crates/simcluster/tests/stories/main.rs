@@ -18,6 +18,7 @@ mod idle;
 mod keys;
 mod long_sessions;
 mod marks;
+mod moving;
 mod overlaps;
 mod overload;
 mod overview;
