@@ -232,8 +232,10 @@ impl Drain {
     }
 
     /// The part of the drain after which its shards are due. The owners that leave together differ in that, by their keys.
+    ///
+    /// It is in the first half, or an owner without sessions could wait for [`STOP_TIMEOUT`], and stop with its shards.
     fn turn_for_shards(&self) -> f64 {
-        f64::from(self.me.key.0 as u8) / 256.0
+        f64::from(self.me.key.0 as u8) / 512.0
     }
 
     fn spread(&self) -> Duration {
