@@ -182,6 +182,26 @@ def test_vllm_with_two_ranks_gets_the_prefix_through_lmcache(cluster):
             assert (answer.tokens, answer.cached_tokens) == (cold.tokens, 512)
 
 
+def test_engines_whose_ranks_have_different_servers_share_nothing_even_with_named_weights(cluster):
+    def split_among(servers):
+        configs = [json.loads(server.vllm_flags[1]) for server in servers]
+        urls = [f"tcp://127.0.0.1:{it['kv_connector_extra_config']['lmcache.mp.port']}" for it in configs]
+        config = configs[0] | {"kv_connector_extra_config": {"lmcache.mp.server_urls": urls}}
+        return Vllm(TINY, flags=["--kv-transfer-config", json.dumps(config), "--tensor-parallel-size", 2])
+
+    specs = [adapter(cluster.socket(host), weights="tiny", no_lora=True) for host in (0, 0, 1, 1)]
+    with (
+        running(*map(Lmcache, specs)) as servers,
+        running(split_among(servers[:2]), split_among(servers[2:])) as (first, second),
+    ):
+        cold = first.generate(prompt("ranks"))
+        until(lambda: all("which ranks" in it.log or stored_bytes(it) >= 256 * 4096 for it in servers[:2]))
+
+        answer = second.generate(prompt("ranks"))
+
+        assert (answer.tokens, answer.cached_tokens) == (cold.tokens, 0)
+
+
 def test_different_salts_share_nothing(cluster):
     salted = [[replace(key, cache_salt=salt) for key in keys_of(TINY)] for salt in ("one", "another", "")]
     with closing(Driver(cluster.socket(0))) as driver:

@@ -24,6 +24,8 @@ WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
 CHECKOUT_MARKER = "tensorkeel.json"
 # An engine's plugin ends its model's name for LMCache with this, and with its weights if it knows them.
 LMCACHE_MARK = "##tensorkeel-"
+LMCACHE_SPLIT = "##split-among-servers"
+"""Before that mark, it says that the engine's ranks are divided among several servers."""
 _PROCESSOR_FILES = "*processor*.json"
 # Beside the configuration, these choose the shards, or decide what is computed from them.
 _SETTINGS_FILES = ("*.index*.json", "*quant*.json", "params.json", "*.py", _PROCESSOR_FILES)

@@ -224,18 +224,23 @@ class TensorkeelAdapter(L2AdapterInterface):
             if (namespace := self._namespace(*source))
         }
 
+    def _refuse(self, model: str, unknown: str, advice: str) -> None:
+        if model not in self._refused:
+            self._refused.add(model)
+            name = model.partition(identity.LMCACHE_MARK)[0].removesuffix(identity.LMCACHE_SPLIT)
+            text = "tensorkeel cannot tell which %s compute for %s, and does not share it. %s"
+            logger.warning(text, unknown, name, advice)
+
     def _namespace(self, model: str, rank: int, group: int) -> str | None:
         """`None` unless somebody knows what computes the model's objects. Its files do not tell."""
         name, has_plugin, loaded = model.partition(identity.LMCACHE_MARK)
         weights = self._weights or loaded
+        if name.endswith(identity.LMCACHE_SPLIT):
+            self._refuse(model, "ranks", 'Give each engine one server in "lmcache.mp.server_urls".')
+            return None
         if not weights or not (has_plugin or self._no_lora or model == _BENCH_MODEL):
-            if model not in self._refused:
-                self._refused.add(model)
-                logger.warning(
-                    "tensorkeel cannot tell which weights or LoRA adapters compute for %s, and does not "
-                    'share it. Install the wheel beside vLLM, or set "weights" and "no_lora".',
-                    name,
-                )
+            advice = 'Install the wheel beside vLLM, or set "weights" and "no_lora".'
+            self._refuse(model, "weights or LoRA adapters", advice)
             return None
         return identity.namespace(
             "lmcache",

@@ -202,9 +202,18 @@ def _arrangement(config: Any, cache_config: Any, variations: dict[str, object]) 
     return [sizes] if "kernels" in variations else []
 
 
+def _has_several_servers(config: Any) -> bool:
+    transfer = getattr(config, "kv_transfer_config", None)
+    urls = (transfer and transfer.get_from_extra_config("lmcache.mp.server_urls", None)) or []
+    return sum(bool(url.strip()) for url in (urls.split(",") if isinstance(urls, str) else urls)) > 1
+
+
 def _mark(config: Any, cache_config: Any = None) -> str:
     from tensorkeel.engines.vllm import layout, stamps
 
+    # Each server numbers its ranks from 0, so different ranks' objects would have the same keys.
+    if _has_several_servers(config):
+        return identity.LMCACHE_SPLIT + identity.LMCACHE_MARK
     usual, variations = stamps.settings(config)
     # The server's option may name the weights instead, and that says nothing of this engine's GPU.
     unknown = (f"##{identity.digest(variations)}" if variations else "") + identity.LMCACHE_MARK
