@@ -12,6 +12,7 @@ Every other place that takes or compares a namespace was then read.
 | `sessions free S -n m` | It succeeded, although only a tenant had `S` | It asks for `--tenant` |
 | A salt such as `tenant:acme inc` | It meant no tenant, so no erasure or quota reached its blocks | The request neither loads nor stores |
 | `/metrics` | Anybody could read the tenants' names | Without a token they are added up |
+| Those sums | With over 256 tenants one fell whenever a tenant's count was dropped, which Prometheus takes for a restart. 300 hits showed as 256 | A dropped count stays in its sum |
 | A lost shard | See below | |
 
 The adapters' own puts for a session were right: `Context` names its full namespace, and a tenant's tokens are not stored. Both have tests now.

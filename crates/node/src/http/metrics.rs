@@ -1,10 +1,9 @@
 //! One node's figures in Prometheus's text format. No label holds a session's name, so the series are few.
 
-use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use tensorkeel_core::PROTOCOL_VERSION;
-use tensorkeel_core::inspect::{Histogram, Hits, ReplicaView};
+use tensorkeel_core::inspect::{Histogram, ReplicaView};
 
 use crate::history::unix_ms;
 use crate::inspect::{Counts, Figures, Kind};
@@ -83,11 +82,13 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         let outcomes = [("found", blocks.found), ("missed", blocks.missed), ("shed", blocks.shed)];
         out.family(name, help, outcomes.map(|(outcome, count)| (label("outcome", outcome), count)));
     }
-    let mut hits = BTreeMap::<String, Hits>::new();
-    for (namespace, own) in &figures.hits {
-        let tenant = label("tenant", namespace.tenant().filter(|_| names_tenants).unwrap_or_default());
-        hits.entry(format!("{},{tenant},{}", label("model", &own.model), label("cache", namespace.without_tenant()))).or_default().add(own);
-    }
+    let hits = match names_tenants {
+        true => Vec::from_iter(figures.hits.iter().map(|(namespace, it)| (namespace.without_tenant(), it))),
+        false => Vec::from_iter(figures.hits_of_all_tenants.iter().map(|(cache, it)| (cache.as_str(), it))),
+    };
+    let hits = Vec::from_iter(hits.into_iter().map(|(cache, it)| {
+        ([label("model", &it.model), label("tenant", &it.tenant), label("cache", cache)].join(","), it)
+    }));
     let tiers = hits.iter().flat_map(|(labels, it)| {
         ["local", "peer", "disk"].map(|tier| format!("{labels},{}", label("tier", tier))).into_iter().zip(it.blocks)
     });

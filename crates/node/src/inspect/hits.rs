@@ -28,6 +28,8 @@ struct State {
     views: u64,
     /// Each with the number of its last view.
     blocks: HashMap<Namespace, (u64, [u64; 3])>,
+    /// What has been dropped from `blocks`, by the namespace without its tenant, while any tenant's form of that is there.
+    dropped: HashMap<String, [u64; 3]>,
     /// Streams by keys, by their engine's address and their last view.
     streams: HashMap<(usize, PinId), Namespace>,
 }
@@ -64,7 +66,7 @@ impl HitCounter {
 
     pub(crate) fn end(&self, engine: &Engine, read: Option<Read>, result: &Result<Response>) {
         let (Some(Read(namespace, delivery)), Ok(Response::View(view))) = (read, result) else { return };
-        let State { views, blocks, streams } = &mut *self.0.borrow_mut();
+        let State { views, blocks, dropped, streams } = &mut *self.0.borrow_mut();
         if view.arriving > 0 && delivery == Delivery::KeyStream {
             if streams.len() == MAX_STREAMS {
                 streams.clear();
@@ -77,31 +79,36 @@ impl HitCounter {
         }
         if blocks.len() == MAX_NAMESPACES && !blocks.contains_key(&namespace) {
             let oldest = blocks.values().map(|(used, _)| *used).min();
-            blocks.retain(|_, (used, _)| Some(*used) != oldest);
+            let gone = blocks.extract_if(|_, (used, _)| Some(*used) == oldest).next();
+            let (gone, (_, counts)) = gone.expect("one of them is the oldest");
+            let name = gone.without_tenant();
+            if blocks.keys().chain([&namespace]).any(|it| it.without_tenant() == name) {
+                add(dropped.entry(name.into()).or_default(), counts);
+            } else {
+                dropped.remove(name);
+            }
         }
         *views += 1;
         let (used, counts) = blocks.entry(namespace).or_default();
         *used = *views;
-        counts.iter_mut().zip(engine.take_origins(view)).for_each(|(count, more)| *count += more);
+        add(counts, engine.take_origins(view));
     }
 
     pub(super) fn by_namespace(&self, descriptions: &Descriptions) -> BTreeMap<Namespace, Hits> {
-        let hits = |namespace: &Namespace, blocks: [u64; 3]| {
+        let blocks = &self.0.borrow().blocks;
+        blocks.iter().map(|(it, (_, counts))| (it.clone(), hits(it, *counts, descriptions))).collect()
+    }
+
+    /// By the namespace without its tenant. None of these sums falls, which Prometheus would take for a restart.
+    pub(super) fn of_all_tenants(&self, descriptions: &Descriptions) -> BTreeMap<String, Hits> {
+        let (State { blocks, dropped, .. }, mut sums) = (&*self.0.borrow(), BTreeMap::new());
+        for (namespace, (_, counts)) in blocks {
             let name = namespace.without_tenant();
-            let (model, block_tokens) = of_adapter(name).unwrap_or((name, 0));
-            Hits {
-                model: descriptions.model_of(namespace).map_or(model.into(), |it| it.to_string()),
-                tenant: namespace.tenant().unwrap_or_default().into(),
-                blocks,
-                tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens),
-            }
-        };
-        self.0
-            .borrow()
-            .blocks
-            .iter()
-            .map(|(namespace, it)| (namespace.clone(), hits(namespace, it.1)))
-            .collect()
+            let earlier = dropped.get(name).copied().unwrap_or_default();
+            add(&mut sums.entry(name).or_insert((namespace, earlier)).1, *counts);
+        }
+        let of_all = |(namespace, sum)| Hits { tenant: String::new(), ..hits(namespace, sum, descriptions) };
+        sums.into_iter().map(|(name, sum)| (name.into(), of_all(sum))).collect()
     }
 
     pub(super) fn by_model_and_tenant(&self, descriptions: &Descriptions) -> Vec<Hits> {
@@ -115,6 +122,21 @@ impl HitCounter {
             models.entry((model, tenant)).or_insert_with(none).add(hits);
         }
         models.into_values().collect()
+    }
+}
+
+fn add(counts: &mut [u64; 3], more: [u64; 3]) {
+    counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
+}
+
+fn hits(namespace: &Namespace, blocks: [u64; 3], descriptions: &Descriptions) -> Hits {
+    let name = namespace.without_tenant();
+    let (model, block_tokens) = of_adapter(name).unwrap_or((name, 0));
+    Hits {
+        model: descriptions.model_of(namespace).map_or(model.into(), |it| it.to_string()),
+        tenant: namespace.tenant().unwrap_or_default().into(),
+        blocks,
+        tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens),
     }
 }
 

@@ -61,6 +61,7 @@ pub(crate) struct Figures {
     pub(crate) status: NodeStatus,
     pub(crate) counts: Counts,
     pub(crate) hits: BTreeMap<Namespace, Hits>,
+    pub(crate) hits_of_all_tenants: BTreeMap<String, Hits>,
     pub(crate) replicas: Vec<ReplicaView>,
     /// Blocks sought by keys, from one on that the directory lists and no holder could give.
     pub(crate) lost_key_blocks: u64,
@@ -154,6 +155,7 @@ impl Inspector {
             status: self.admin.status(),
             counts: self.activity.counts(),
             hits: self.hits.by_namespace(&self.descriptions),
+            hits_of_all_tenants: self.hits.of_all_tenants(&self.descriptions),
             lost_key_blocks: self.admin.directory.history().lost_key_blocks(),
             replicas: self.weights.replicas(),
             draining: topology.member(me.key).is_some_and(|member| member.draining),

@@ -88,6 +88,12 @@ async fn frees_and_drops_take_only_the_tenants_that_they_are_meant_for() -> Resu
     cluster.nothing_is_left().await
 }
 
+/// Those of each tier.
+fn hits_in(metrics: &str, tenant: &str) -> Vec<u32> {
+    let series = format!(r#"tensorkeel_hit_blocks_total{{model="{NAMESPACE}",tenant="{tenant}""#);
+    metrics.lines().filter_map(|it| it.strip_prefix(&series)?.rsplit(' ').next()?.parse().ok()).collect()
+}
+
 #[tokio::test]
 async fn metrics_name_tenants_only_behind_a_token() -> Result<()> {
     let token = tempfile::NamedTempFile::new()?;
@@ -106,12 +112,26 @@ async fn metrics_name_tenants_only_behind_a_token() -> Result<()> {
         let (_, text) =
             send_with(&address, "GET", "/metrics", "authorization: Bearer 0123456789abcdef\r\n").await?;
 
-        let series = format!(r#"tensorkeel_hit_blocks_total{{model="{NAMESPACE}",tenant="{tenant}""#);
-        let counts =
-            text.lines().filter_map(|it| it.strip_prefix(&series)?.rsplit(' ').next()?.parse::<u32>().ok());
-        assert_eq!((counts.clone().count(), counts.sum()), (3, hits), "{text}");
+        let counts = hits_in(&text, tenant);
+        assert_eq!((counts.len(), counts.iter().sum()), (3, hits), "{text}");
         assert_eq!(text.contains("acme"), !tenant.is_empty());
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_hits_of_all_tenants_never_fall_however_many_there_are() -> Result<()> {
+    let cluster = Fixture::with(ClusterOptions { http: Some("127.0.0.1:0".into()), ..options(1) }).await?;
+    let address = cluster.status(0).await?.url.context("it has no address")?.replace("http://", "");
+    for tenant in 0..300 {
+        let cache = cluster.caches[0].for_tenant(&tenant.to_string())?;
+        cache.put(blocks(0..1, 64)).await?;
+        assert_eq!(cache.resolve(&keys(0..1)).await?.len(), 1);
+    }
+
+    let (_, text) = send_with(&address, "GET", "/metrics", "").await?;
+
+    assert_eq!(hits_in(&text, "").iter().sum::<u32>(), 300);
     Ok(())
 }
 
