@@ -42,7 +42,8 @@ def agent(cluster: tk.LocalCluster, number: int, onset: float) -> list[tuple[flo
             else:
                 here.open(name).append(keys, blocks)
             with there.resolve(keys) if number % 2 else there.read(name) as found:
-                is_bad = [bytes(block.data) for block in list(found)[-BLOCKS:]] != blocks
+                assert all(block.data == block.key.ljust(BLOCK_BYTES) for block in found), "wrong bytes"
+                is_bad = [block.key for block in found][-BLOCKS:] != keys
         except tk.Error:
             is_bad = True
         turns.append((began - onset, time.monotonic() - began, is_bad))

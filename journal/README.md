@@ -47,7 +47,7 @@ Decisions: [links and rates](links-and-rates.md), [several cards](rails.md), [pa
 
 ## Operating
 
-Decisions: [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [tenants](tenants.md), [explaining a miss](explaining-misses.md), [Kubernetes](kubernetes.md).
+Decisions: [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [many leaving at once](many-hosts-leave.md), [tenants](tenants.md), [explaining a miss](explaining-misses.md), [Kubernetes](kubernetes.md).
 
 **What its bugs taught.** A drain must check [what its target really has](bugs/drain-drops-tail.md). An etcd that has lost writes can repeat its revisions, so [note each write on a disk first](bugs/rollback-without-a-witness.md). A tenant hides in a namespace, so [every comparison must know of it](bugs/tenants-were-forgotten.md).
 

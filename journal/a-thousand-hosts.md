@@ -67,7 +67,7 @@ A profiler ran during the idle figure, which is subtracted from the events'. So 
 The directory sent 29 million messages, and owners stated their hints again 2,815 times for 328 new tokens. The cause is not traced, and `estuary-turnover` itself has not been run.
 At 72 hosts with drives, on a busy machine, such a trace ran to its end with no failed turn, 0.026% missed and a tail of 3.0 s.
 
-`estuary` by keys and with four ranks has not been run.
+[A later entry](many-hosts-leave.md) follows that up, and has `estuary` by keys and with four ranks.
 
 ## Not done, and wrong guesses
 

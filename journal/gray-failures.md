@@ -37,7 +37,18 @@ Lifting now takes 48 rounds, with at most four late.
 Nobody may be marked when all five hosts are starved, or when one path is slow. The simulator has no link that is slow in bytes for one host.
 
 On real processes with packets over 1,400 bytes dropped, none of 4,266 turns failed from the tenth second on, and the host owned no shard. That is one run.
-Two runs of `losses` marked nobody. The link at 10 Mbit/s has not been measured again.
+Two runs of `losses` marked nobody.
+
+**The link at 10 Mbit/s.** `bench/slow_link.py` caps one of five real hosts, whose own agents keep its link full. Its load is not the one that gave 17 ms and 2.4 s, and the code of that time was not run on it.
+These are the healthy hosts' p99 in ms, for each 10 s, on a lightly optimised build and a busy machine. That raises the calm figure, and so makes the goal of three times that easier.
+
+| | calm | the first 10 s | afterwards |
+|---|---|---|---|
+| without drives | 229, 159 | 1,210 | 195, 238, 263 |
+| with drives | 59, 45 | 606 | 32, 36, 45 |
+| with drives, again | 69, 64 | 109 | 96, 241, 109 |
+
+So the goal is **missed in the first 10 s** in two runs of three, and met in eight of the nine later windows. One turn failed or missed a block, in the second run's first 10 s. The script did not then tell that from wrong bytes; it now does.
 
 ## What is left
 
