@@ -19,3 +19,6 @@ The new label names one session, and notes on the failed drive are not written a
 
 **What a fix could do.** With hosts of size C, the failure and one more loss leave 2.5 C, so nothing helps drives that are over 83% full. The script's 70% would fit only in two layouts:
 five sevenths of the chunks as 3+1, and the rest as 2+1 on the sound hosts. A group has one layout, and all of it as 2+1 needs 1.05 C on each. That was not built.
+
+**With recorded groups** the script loses 43 of 66 sessions. The planner could narrow the group into the free space alone, which by count would save about two thirds of the chunks.
+That is [the trade that was undone](stripes-stay-wide.md) for a host that is out: the next appends evict for it, and full drives gain nothing. It was not built.

@@ -10,3 +10,4 @@ After 90 s of rest, memory was flushed and a third host was killed. A session th
 **Fix.** That code is gone: see [drive-groups.md](../drive-groups.md). A pass that has not heard one of the group's nodes does not count as done, and holders compare checksums besides.
 
 **Test.** `a_loss_is_repaired_although_another_holder_is_cut_off_when_that_begins` plays this scene. It was not seen to fail on the old code, so the cause stays a guess.
+It passed 40 seeds with recorded groups.

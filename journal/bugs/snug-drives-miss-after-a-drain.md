@@ -34,3 +34,5 @@ Two causes of such a miss were later shown in the simulator, and fixed. Neither 
 - A search [asked a host that had just passed the session on](waiting-resolve-misses-a-handed-over-session.md), and did not look again.
 - Manifests were given up after 500 ms, twice, although the bytes would have had 2 s. The second attempt now has 2 s too, and ends once enough fragments have come, so a hung holder no longer delays it.
   The test is `a_search_by_keys_waits_as_long_for_a_drive_as_a_read_by_name`.
+
+With recorded groups, and before those two fixes, each seed ran once on a busy machine without a violation. Most runs had passed before too, so the issue stays open.

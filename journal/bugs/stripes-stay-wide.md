@@ -40,3 +40,5 @@ The first fix showed that even the free space is missed. What is appended meanwh
 
 **No whole fix is possible.** Four full drives of size C hold 3 C of chunks. After two losses 2 C of drives are left, so a third of the sessions is missed whatever the layout.
 The script asks for less, namely the eight most recent. That could be had by evicting the idlest for them, which is the trade that was undone above. So the issue stays open.
+
+**Recorded groups keep that rule:** the planner narrows a group only onto drives that are under half full. The script still misses 8 of 8 sessions, and none in its control.
