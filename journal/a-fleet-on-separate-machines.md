@@ -48,3 +48,4 @@ With its usual allowance for two hosts that restart together, it found nothing.
 The two that lost power were an owner and its backup, so their shards waited until they were back.
 **None of the three drains had ended a minute after it began,** and the median machine was still 71% busy. With under 32 MiB on each drive, that is far too slow.
 Moving many tiny chunks is the likely cost. The nodes' full logs were not kept, so a drain that never ends is not ruled out. [Later changes](small-chunks-on-disk.md) cut the upkeep of small chunks, and have not run here.
+On one machine, the same drains [waited for room](moving-fragments-in-packs.md).

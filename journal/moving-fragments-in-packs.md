@@ -48,3 +48,6 @@ A pass now leaves its moves until its repairs are done. The table has the cluste
 A lost holder's share of the making falls to its neighbour, so I expected the last row to win. It wrote 13% to 33% more fragments as repairs, and I did not find out why.
 
 By arithmetic the drives allow about 18 s. **So repair still takes most of the time between two wipes even without turns, to which it yields.**
+
+`losses` and `losses-of-four` have not been run since these changes. One run before them, with `--shrink 8` on an overloaded machine, missed 0.43%. Nearly nine tenths of that came after the third wipe, much of it whole sessions.
+That fits repair that falls behind. A turn that has fallen back may be unable to store such blocks again, so one session missed the same 4,500 in four turns.

@@ -37,6 +37,24 @@ Sending, receiving and waking were over two fifths of the time, and half of the 
 
 The reconciler's work without a fault is by design: a writer leaves out a holder that straggles, and its neighbour makes the fragment later. By reading, reports of different ages made false stragglers.
 
+## The outcome
+
+One run each on a quiet machine of 32 cores, with seed 5102, the count of messages and no profiler. The code was ea18d2a8, which has many other changes too. No turn failed, and no block was missed or wrong.
+
+| | `tail_ms` | `p50_ms` | nodes' µs a turn | messages a turn | bytes a block |
+|---|---|---|---|---|---|
+| `harbor --hosts 50`, 15 s | 5.0 | 1.57 | 1,112 | 11.9 | 156 |
+| the same with disks | 10.1 | 1.69 | 1,662 | 15.3 | 279 |
+| `estuary`, 45 s: the run above | 1,779 | 40 | 3,407 | 24.1 | 293 |
+| `estuary`, 45 s | 559 | 4.7 | 2,982 | 19.5 | 299 |
+
+**All three goals are still missed:** 1.49 times against 1.2, 279 B against 220, and 559 ms against 50.
+
+In `estuary`, pings and pongs fell from 3.2 a turn to 0.75, and searches from 3.2 to 1.5. Changes to the index of keys saved another message. The largest that remain are the writes, with 2.7, and the marks, with 1.65.
+Marks probably rose because a holder's first period is now shortened to reach its phase. The two runs waited 54 and 70 s for their host's processors.
+
+Its p99 was 846 ms in the first four seconds after the set-up, 17 to 39 ms for the next thirty, and then 254, 115 and 67. So the phases have not removed that second rise, and its cause is not established.
+
 ## Not done
 
 | option | why not |
