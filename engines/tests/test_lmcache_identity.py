@@ -319,7 +319,7 @@ def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_pa
         ParallelConfig,
     )
 
-    def mark(length=256, pictures=None, processor="{}", other_config="{}"):
+    def mark(length=256, pictures=None, processor="{}", other_config="{}", servers="a"):
         model = ModelConfig(str(TINY), max_model_len=length)
         model.model, model.multimodal_config = str(tmp_path), MultiModalConfig(**pictures or {})
         (tmp_path / "preprocessor_config.json").write_text(processor)
@@ -329,9 +329,12 @@ def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_pa
         config.kv_transfer_config.kv_connector_extra_config = {"weights": "one"}
         config.speculative_config, config.parallel_config = None, ParallelConfig()
         config.attention_config = AttentionConfig()
+        config.kv_transfer_config.get_from_extra_config = {"lmcache.mp.server_urls": servers}.get
         return lmcache_salts._mark(config)
 
     assert mark() == mark() != mark(**other)
+    # We refuse an engine with several servers, but their own memory still serves it by this name.
+    assert mark() != mark(servers="a,b") != mark(servers="a,b", **other)
 
 
 def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):

@@ -212,15 +212,14 @@ def _mark(config: Any, cache_config: Any = None) -> str:
     from tensorkeel.engines.vllm import layout, stamps
 
     # Each server numbers its ranks from 0, so different ranks' objects would have the same keys.
-    if _has_several_servers(config):
-        return identity.LMCACHE_SPLIT + identity.LMCACHE_MARK
+    mark = (identity.LMCACHE_SPLIT if _has_several_servers(config) else "") + identity.LMCACHE_MARK
     usual, variations = stamps.settings(config)
     # The server's option may name the weights instead, and that says nothing of this engine's GPU.
-    unknown = (f"##{identity.digest(variations)}" if variations else "") + identity.LMCACHE_MARK
+    unknown = (f"##{identity.digest(variations)}" if variations else "") + mark
     try:
         media = [layout.processor(config), layout.media_settings(config.model_config.multimodal_config)]
         weights = layout.weights(config)
     except (OSError, ValueError):
         return unknown
     settings = [usual, media, *_arrangement(config, cache_config, variations), *variations.items()]
-    return identity.LMCACHE_MARK + identity.digest([weights, settings]) if weights else unknown
+    return mark + identity.digest([weights, settings]) if weights else unknown
