@@ -28,3 +28,6 @@ It now makes its race on purpose. Without the safeguard 18 of 60 seeds break the
 **What stays.** One call that takes most of a second still makes turns fall back. So may two, if a tick falls between the confirmations of one batch.
 The judge times only reads of etcd, so it sees no cause in a slow write or a slow note.
 The [three simulated runs](emptied-record-waits-for-a-lost-hint.md) with the same verdict were not traced.
+
+**By keys.** With ten copies on two busy cores, `what_two_hosts_have_just_put_is_found_from_a_third_while_shards_change_hands` missed in 7 of 17 runs. Every one of those answers was marked `shed`, which fits a shard that was silent for a second.
+None called a key absent. So the test on real processes now asks again after `shed`, and a simulated story of the same name allows no such answer.

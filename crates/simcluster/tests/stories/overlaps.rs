@@ -1,11 +1,14 @@
 //! Puts and sessions that have some keys in common, and did not know of each other.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
-use tensorkeel_client::Key;
+use futures::future::try_join_all;
+use tensorkeel_client::policy::{Action, Proposal};
+use tensorkeel_client::{Key, Name};
 use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, blocks, key, story};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 fn keys(numbers: Range<u64>) -> Vec<Key> {
     numbers.map(key).collect()
@@ -134,6 +137,47 @@ fn a_silent_host_with_the_same_prompt_delays_only_turns_that_miss_much_and_those
             assert_eq!((found.len(), found.shed()), (50, false));
             assert!(began.elapsed() < Duration::from_millis(most_ms));
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn what_two_hosts_have_just_put_is_found_from_a_third_while_shards_change_hands() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--lease=60s")).await;
+        let (has_ended, next) = (Cell::new(false), Cell::new(0));
+        let moves = async {
+            for round in 0..6 {
+                let mut proposals = Vec::new();
+                for (number, config) in sim.client(0).map().await?.shards.into_iter().enumerate() {
+                    let to = Name::new(&sim.name((number + round) % 4))?;
+                    let action = Action::MoveShard { shard: config.shard, to };
+                    proposals.push(Proposal { action, reason: "test".into() });
+                }
+                sim.client(0).propose("test", proposals).await?;
+            }
+            has_ended.set(true);
+            anyhow::Ok(())
+        };
+        let load = async |host: usize| {
+            let [one, other, third] = [0, 1, 2].map(|step| sim.cache((host + step) % 4));
+            while !has_ended.get() {
+                sleep(Duration::from_millis(2)).await;
+                let first = next.replace(next.get() + 4);
+                let (after, new) = (|| Some(key(first + 1)), || first + 2..first + 4);
+                one.put(blocks(first..first + 2)).await?;
+                let (versions, _) = tokio::try_join!(
+                    one.put_after(after(), blocks(new())),
+                    other.put_after(after(), blocks(new()))
+                )?;
+                assert_eq!(third.resolve_exact(&keys(new()), &versions).await?.len(), 2);
+            }
+            anyhow::Ok(())
+        };
+
+        tokio::try_join!(moves, try_join_all((0..4).map(load)))?;
+
+        assert!(next.get() > 4 * 6);
         Ok(())
     });
 }
