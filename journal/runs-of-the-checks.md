@@ -55,3 +55,33 @@ One change to eviction came later (c84a710), and its author repeated only part o
 
 The checks before this one found an owner that went on alone and lost lists, and a race between two puts. Both are fixed.
 An hour of eedd9e1 reported 3 violations in 14,943,308 operations. [The check had used the same keys for two things](bugs-found-by-checking.md#the-hour-failed-on-the-checks-own-keys), and the node's answers were right.
+
+## Ranks, state, deltas, tenants and turnover, from outside
+
+An outside check, written from the documents by somebody who wrote none of the code, records every call of real engines' processes and judges it. Each node has its own network, file system and wrong clock. It is not in this repository.
+
+Ranks and tenants got no workloads of their own. A wrapper makes every existing call as a tenant, or cuts each block among ranks and joins the parts again, so linearizability and every owed hit apply to them unchanged.
+New clients erase tenants, replace a hybrid's state, and publish deltas from three writers. New faults kill two of eight hosts, and have transient hosts vanish or expire. The judge noticed all 116 ways in which a clean record was spoiled.
+
+Each run has 60 to 150 s of faults, on a machine of 32 cores whose load was 30 to 200. A node that stands still excuses a miss, so such a machine hides some.
+
+| build | runs | calls | faults | runs with violations |
+|---|---|---|---|---|
+| 03e07d48 | 29 | 2,074,564 | 222 | 8 |
+| 75befea0 | 23 | 1,050,360 | 136 | 1 |
+| 19a3161a | 9 | 265,212 | 47 | 3 |
+| 7920a8e0 | 25 | 1,148,629 | 124 | 3 |
+
+None gave a wrong byte, lost weights or served an erased block.
+
+| runs | what happened | outcome |
+|---|---|---|
+| 1 | A node that gained its first shard during a load of weights panicked when its tracker died. In the same run, a pause of a second made six turns fall back | The panic is fixed. The pause was not traced |
+| 1 | After a shard's loss, turns missed what they had put during the outage | Fixed |
+| 1 | A namespace at its quota kept a drain from ending without `--evict` | Documented |
+| 1 | etcd paused while a shard changed hosts | [Known](bugs/healthy-shard-waits-for-etcd.md) |
+| 3 | Six searches were marked `shed` up to 4 s after a cut or pause had ended. One of them missed a put | Not traced |
+| 3 | On starved processors, two SIGTERMs took 28 and 29 s, and four turns fell back during handovers | Not traced. Side by side, 03e07d48 stopped as slowly as 19a3161a |
+| 5 | The check was wrong. It expected recovered lists in listings, exit code 0 after a second signal, and vanished hosts to be reachable. It also timed a rank's deliberate lag | Corrected |
+
+A cluster that 765fa00e had written, of four hosts and of eight, was whole under 7920a8e0, also after another stop and the loss of a host. That release's Python examples and its demo ran unchanged.
