@@ -58,6 +58,27 @@ Those simulated 20 s. The next simulated 25 s, by a story that wrongly rested be
 A node kept as much packed as it had read back in about 5 s. At load 1 that is a quarter of its memory, and gains the tail nothing. On real nodes it cost 0.5 ms of the median and an eighth of their processor time.
 Now three eighths of memory count as a trickle, less what is unwritten, and four times the rest is packed. While anything is beyond the trickle, heads age like all else, which saves a tenth of the reads.
 
+## The outcome
+
+Real nodes at 74980bd7, which also has others' changes to messages and drives. No block was missed or wrong, and no turn failed.
+
+| | seed, seconds | `tail_ms` | of it, in appends | after the first 20 s | `p50_ms` | the nodes' ms a turn |
+|---|---|---|---|---|---|---|
+| load 1.5, **before**, which missed 0.45% | 1, 30 | 3,144 | 230 | | 7.7 | 37.0 |
+| load 1.5 | 1, 30 | 1,084 | 715 | 518 | 6.6 | 33.9 |
+| load 1.5 | 9601, all 120 | 611 | 85 | 592 | 6.8 | 33.9 |
+| load 2, the picker, twice the drives | 9602, 30 | 992 | 683 | 299 | 9.3 | 34.7 |
+| load 1, **before** | 1, 30 | 383 | 20 | | 2.4 | 19.1 |
+| load 1 | 1, 30 | 374 | 11 | 330 | 2.1 | 17.8 |
+| load 1 | 9601, all 120 | 453 | 18 | 465 | 2.3 | 20.2 |
+| load 1, the picker | 9501, 25 | 165 | 8 | 242 | 3.0 | 12.1 |
+| `hybrid` | 9603, 25 | 321 | 2 | 358 | 2.6 | 16.2 |
+| load 1, fp8 | 1, 30 | 572 | 98 | 434 | 2.4 | 25.8 |
+
+**The goals of 500 ms are missed, and so is 380 on a whole trace,** whose floor is 436. The earlier code was not run on that seed.
+With the picker, the simulated tail was 144 ms before the last change, and 161 and 169 after. Most of that is in appends, and is not explained.
+fp8 wrote 1.24 times the bytes of bf16. Since bf16 packs by 1.46, fp8 packs by about 1.17.
+
 ## Left
 
 - In the simulator, three quarters of the tail at load 1.5 are now large appends that the throttle holds for its full second. It cannot tell an engine that would write without end from a surge that will pass.
