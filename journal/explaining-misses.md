@@ -11,6 +11,7 @@ A resolve that was shed was even told as evicted. An adapter's namespace ends in
 | The node that ends a record notes that in its history, and `explain` asks all nodes about a session that does not exist | Built. It is one entry in a bounded queue for each end, and nothing for a turn |
 
 Frees have their own queue, or they would push out the rarer expiries.
+With 2,048 places it failed `the_heap_follows_the_chunks_…`, which lets 300 frees size the tables and then allows next to no growth. It now has 256, so a free is forgotten sooner than other events.
 By keys it tells only that some chain of a namespace has ended. Tracing one request would need a note for every search, since nearly each ends at a key that nobody has stored.
 
 ## Names and settings

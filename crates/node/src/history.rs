@@ -11,6 +11,8 @@ use tensorkeel_core::{Namespace, NodeId, SessionId, ShardId};
 use tensorkeel_protocol::directory::Topology;
 
 const KEPT_OF_EACH_KIND: usize = 2048;
+/// Frees are routine, so every node pays for a full queue of them.
+const KEPT_FREES: usize = 256;
 
 /// What this node remembers.
 #[derive(Default)]
@@ -50,7 +52,8 @@ impl History {
         }
         let mut kinds = self.notes.borrow_mut();
         let notes = kinds.entry(note.kind()).or_default();
-        if notes.len() == KEPT_OF_EACH_KIND {
+        let kept = if note.kind() == EventKind::Free { KEPT_FREES } else { KEPT_OF_EACH_KIND };
+        if notes.len() == kept {
             notes.pop_front();
         }
         notes.push_back((Instant::now(), note));
