@@ -1,6 +1,7 @@
-# The second round's last measurements
+# The last measurements
 
 [The benchmarks](../docs/benchmarks.md) have the figures. This page says where each came from, and what measuring found.
+The sections before "`workday` at 43b27bdb" are of the second round, which ended in 0.1.0.
 
 ## Commits and machines
 
@@ -96,3 +97,58 @@ Release builds without LTO, on a quiet machine of 32 cores, against 8c60e2a9.
 
 These are the first 35 s of `workday --shrink 4`, with seeds 9501 to 9503. No block was missed. The whole trace may be slower.
 **The median and the processor time are worse than in 0.1.0.** Idle sessions are now packed, and the replayer now opens its session at every turn.
+
+## Beside Mooncake and the first version, at 511d40b6
+
+The goals are tails ten times shorter than Mooncake's on `turns`, and five times on the uncapped `workday`. **Every seed met both, on shortened traces.**
+
+All ran on one quiet machine with 32 cores of an EPYC and 126 GiB, each replay on a private loopback with cubic, as `bench/contenders.py` makes it. Both of our builds were release builds without LTO.
+The first version is 1edd6638, with its own replayer. Mooncake is 0.3.13.post1, through `bench/contenders.py mooncake`, with `--batch 256` for `workday`. Both kept their files on the same drive.
+`turns` was cut after 20 of its 60 s, and `workday --set link_bytes_per_s=0 --set disk_bytes_per_s=0` after 30 of its 120. Neither was shrunk. These are all the runs, in their order.
+
+| seed | trace | system | `tail_ms` | `p50_ms` | `p99_ms` | turns | the nodes' cores | Mooncake's tail over ours |
+|---|---|---|---|---|---|---|---|---|
+| 9611 | `turns` | the first version | 58.0 | 2.4 | 43.1 | 1,991 | 1.7 | |
+| | | ours | 54.7 | 3.7 | 42.0 | 1,991 | 2.1 | |
+| | | Mooncake | 671.6 | 7.0 | 464.9 | 1,991 | | 12.3 |
+| | `workday` | ours | 50.9 | 2.6 | 36.0 | 3,721 | 2.4 | |
+| | | Mooncake | 906.6 | 5.1 | 741.1 | 3,721 | | 17.8 |
+| 9612 | `turns` | the first version | 57.3 | 2.6 | 44.0 | 1,940 | 1.6 | |
+| | | ours | 46.5 | 4.1 | 38.2 | 1,940 | 2.0 | |
+| | | Mooncake | 881.5 | 7.7 | 566.3 | 1,940 | | 19.0 |
+| | `workday` | ours | 44.1 | 2.5 | 35.3 | 3,363 | 2.2 | |
+| | | Mooncake | 1,259.7 | 5.6 | 1,029.2 | 3,363 | | 28.6 |
+| 9613 | `turns` | the first version | 50.7 | 2.6 | 40.5 | 2,023 | 1.4 | |
+| | | ours | 44.3 | 4.0 | 37.0 | 2,023 | 1.8 | |
+| | | Mooncake | 693.6 | 6.7 | 440.7 | 2,023 | | 15.7 |
+| | `workday` | ours | 37.9 | 2.4 | 29.2 | 3,633 | 2.0 | |
+| | | Mooncake | 351.8 | 4.7 | 230.7 | 3,633 | | 9.3 |
+| | `turns` | ours, `--verify all` | 109.0 | 14.6 | 87.5 | 2,023 | 4.2 | |
+| | `workday` | ours, `--verify all` | 43.7 | 3.0 | 34.5 | 3,633 | 2.3 | |
+
+No run missed a block, had a wrong one or failed a turn. The peers' replayer has no count of the last two: it compares a word in each 4 KiB, and gives no report after a wrong word or a turn that never ends.
+The two runs with `--verify all` are there to check the answers, and read every byte of every context again.
+
+- **On `turns` the tail is only 6 to 19% shorter than the first version's, and the median is half as long again.** The replayers differ, and how much of the median that explains here was not measured. Resolving is 82 to 90% of the slowest turns' wait in both.
+- On the Xeon above, the whole of `turns` gave 0.1.0 a tail of 29 ms, the first version 31 and Mooncake 391. Here the two unchanged systems take 1.8 times that, and we take 1.6 times. That suggests the machine or the shorter trace, but **0.1.0 was not run here**, so a regression is not ruled out.
+- Mooncake's tail on `workday` varies by 3.6 times between seeds. The cause was not sought.
+- The first 30 s of `workday` may flatter either system. With caps, our whole trace is slower than its start.
+- Redis was not run again.
+
+## An eighth of 1,152 hosts leave
+
+`bench/turnover.py` with its defaults, at the same commit and on the same machine, after each seed's replays above. It used the ordinary loopback. Of its 25 s, the retirements are at 4 s and the replacements at 19 s.
+**The goal of 250 ms is missed.** Neither run had a failed turn, a wrong block or a takeover.
+
+| seed | `tail_ms` | `p50_ms` | missed | messages a turn | cores: nodes; replayer | the cores' wait for the physical host's, with that seed's replays |
+|---|---|---|---|---|---|---|
+| 9612 | 6,680 | 409 | 0.0002% | 17.4 | 17.8; 4.0 | 124 s |
+| 9613 | 4,396 | 282 | 0.0031% | 17.0 | 18.4; 4.3 | 32 s |
+
+| each second's tail, ms | 0 to 3 | 4 to 15 | 16 | 17 | 18 | 19 | 20 to 23 | 24 |
+|---|---|---|---|---|---|---|---|---|
+| 9612 | 14 to 76 | 2,073 to 8,322 | 1,108 | 183 | 15 | 4,097 | 465 to 3,122 | 25 |
+| 9613 | 11 to 15 | 1,119 to 4,789 | 347 | 15 | 14 | 5,976 | 2,086 to 4,995 | 1,183 |
+
+The fleet is calm again 13 to 14 s after the signal. **Starting 144 replacements is a second stall,** which with seed 9613 had the worst second of all. In both stalls, about 20 to 28 of the machine's cores were busy.
+[A partial build](many-hosts-leave.md) had 11.3 s and 11 takeovers, but under a profiler and on another machine, so the difference is no measured gain.

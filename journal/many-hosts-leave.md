@@ -46,7 +46,9 @@ The set-up, which takes all that it can get, reaches 28 to 30 cores. At 576 host
 So one machine's processors are a limit at full size. That does not show that the layer would meet the goal on separate machines.
 At 576 hosts the slow turns fell into the first second of the drains and into the second in which the replacements started.
 
-**The finished code has no figure at full size.** Both that trace and the whole `estuary-turnover` without drives were run, and **neither gave a report** in its 130 and 240 s.
+**The finished code has [tails of 6.7 and 4.4 s](final-measurements.md#an-eighth-of-1152-hosts-leave) at full size,** with no failed turn or takeover.
+
+Before those runs, both that trace and the whole `estuary-turnover` without drives were tried on another machine, and **neither gave a report** in its 130 and 240 s.
 That machine was not quiet: its build took 356 s instead of 153, its cores waited 1,696 s for the physical host's, and turns were falling behind before any host left. So those runs neither show a regression nor rule one out.
 They do show that a fleet which is overloaded already does not recover from the event. Calls to etcd timed out, 65 leavers could not announce their stop, sources seemed silent, and reads of records rose to 6,000 a second.
 Before the event, messages about keys were 3,600 a second, and had been 11,000, with a sixth fewer turns.
