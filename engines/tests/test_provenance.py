@@ -2,7 +2,8 @@
 
 import pytest
 import torch
-from tensorkeel.engines.provenance import FIRST, digest_of
+from tensorkeel.engines.fingerprints import digest_of
+from tensorkeel.engines.provenance import FIRST
 from tensorkeel.engines.vllm.updates import Standing
 
 
