@@ -31,10 +31,12 @@ const BODY: usize = MAGIC.len() + size_of::<Digest>();
 struct Expected {
     hosts: usize,
     disk_bytes: u64,
-    /// The bytes of each block and each shard of weights, in hexadecimal.
+    /// The bytes of each block and each shard of weights, in hexadecimal. `VERSION/SHARD` comes before `SHARD`.
     blocks: BTreeMap<String, String>,
     sessions: Vec<Session>,
     chains: Vec<Chain>,
+    #[serde(default)]
+    ranked: Vec<Ranked>,
     /// Keys that were truncated away.
     cut_keys: Vec<String>,
     quotas: BTreeMap<String, u64>,
@@ -62,6 +64,15 @@ struct Chain {
     namespace: String,
     keys: Vec<String>,
     freed_with: Option<String>,
+}
+
+/// A session and a put of several ranks. `KEY-RANK` names a part's bytes.
+#[derive(Deserialize)]
+struct Ranked {
+    name: String,
+    ranks: u32,
+    keys: Vec<String>,
+    put: Vec<String>,
 }
 
 /// A cluster whose nodes are down, and whose disks are an archive's.
@@ -112,7 +123,11 @@ impl Stored {
         let wanted = sessions
             .iter()
             .map(|it| ((it.namespace.clone(), it.name.clone()), (it.keys.len(), it.retention)));
-        assert_eq!(BTreeMap::from_iter(listed), BTreeMap::from_iter(wanted));
+        let ranked = self.expected.ranked.iter();
+        let ranked =
+            ranked.map(|it| ((NAMESPACE.into(), it.name.clone()), (it.keys.len(), Retention::Evictable)));
+        assert_eq!(BTreeMap::from_iter(listed), BTreeMap::from_iter(wanted.chain(ranked)));
+        self.has_the_ranks_parts(&client).await?;
 
         // By keys first, while every block is only on the drives.
         let of_chains = chains.iter().map(|it| (&*it.namespace, &it.keys));
@@ -124,6 +139,21 @@ impl Stored {
         }
         assert_eq!(client.cache(NAMESPACE)?.prefix_len(&as_keys(cut_keys)).await?, 0);
         self.has_the_sessions(&self.cluster.connect(1).await?).await
+    }
+
+    async fn has_the_ranks_parts(&self, client: &Client) -> Result<()> {
+        for Ranked { name, ranks, keys, put } in &self.expected.ranked {
+            for rank in 0..*ranks {
+                let cache = client.cache(NAMESPACE)?.for_rank_of("engine", rank, *ranks)?;
+                let found = |view: Blocks| Vec::from_iter(view.iter().map(|block| hex(block.data())));
+                let part = |key| self.expected.blocks[&format!("{key}-{rank}")].clone();
+                let (of_put, of_session) = (Vec::from_iter(put.iter().map(part)), keys.iter().map(part));
+                let is_found = async || Ok(found(cache.resolve(&as_keys(put)).await?) == of_put);
+                eventually("a rank finds its parts by their keys", is_found).await?;
+                assert_eq!(found(cache.read(name).await?), Vec::from_iter(of_session));
+            }
+        }
+        Ok(())
     }
 
     async fn has_the_sessions(&self, client: &Client) -> Result<()> {
@@ -142,7 +172,8 @@ impl Stored {
         for (version, shards) in versions {
             let loaded = client.weights(model, version).await?;
             for shard in shards {
-                assert_eq!(hex(&loaded.shard(shard).await?), blocks[shard]);
+                let bytes = blocks.get(&format!("{version}/{shard}")).unwrap_or(&blocks[shard]);
+                assert_eq!(hex(&loaded.shard(shard).await?), *bytes);
             }
         }
         for version in deleted {
