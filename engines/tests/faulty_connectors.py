@@ -182,3 +182,48 @@ class CountedAfar(Counted):
         greeting = super().get_handshake_metadata()
         greeting.line += "-elsewhere" * self._vllm_config.parallel_config.rank
         return greeting
+
+
+class Steered(TensorkeelConnector):
+    """Goes by requests' names, and offers blocks as if they were still on their way.
+
+    The first load of a "hold" waits for a reset, or until a "release" runs. That of a "fail" then fails.
+    """
+
+    def build_connector_meta(self, scheduler_output):
+        orders = super().build_connector_meta(scheduler_output)
+        orders.releases = any("release" in name for name in scheduler_output.num_scheduled_tokens)
+        return orders
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+        worker, self._gates = self._worker, {}
+        find, load = worker._find, worker._load
+
+        def find_unpinned(stay, order, prefix, tell):
+            find(stay, order, prefix, lambda found: tell(found._replace(is_pinned=order.pinned_only)))
+
+        def load_when_let(order, held, after):
+            if "hold" in order.request_id and order.request_id not in self._gates:
+                gate = self._gates[order.request_id] = Event()
+                sys.stderr.write("holds a load\n")
+                gate.wait()
+                if "fail" in order.request_id:
+                    return worker._loaded.put((order, False))
+            load(order, held, after)
+            sys.stderr.write("ended a load\n")
+
+        worker._find, worker._load = find_unpinned, load_when_let
+
+    def start_load_kv(self, forward_context, **options):
+        if self._get_connector_metadata().releases:
+            self._release()
+        super().start_load_kv(forward_context, **options)
+
+    def settle_worker(self, saves):
+        self._release()
+        return super().settle_worker(saves)
+
+    def _release(self):
+        for gate in list(self._gates.values()):
+            gate.set()

@@ -7,11 +7,13 @@ caller's process makes none. So the reset is wrapped, and asks the workers itsel
 vLLM does not tell a connector when it changes its weights, so all calls that may do so are wrapped too.
 """
 
+from collections.abc import Callable
 from functools import cache, partial, wraps
 from typing import Any
 
 from vllm.distributed.kv_transfer import get_kv_transfer_group
-from vllm.v1.request import RequestStatus
+
+from tensorkeel.engines.vllm import queues
 
 _UPDATES = ("reload_weights", "start_weight_update", "update_weights")
 
@@ -45,7 +47,7 @@ def install() -> None:
             if reset_connector:
                 connector.reset_cache()  # vLLM does not get that far if its own reset raises.
             connector.settle(partial(_on_workers, core, index, "settle_worker"))
-        _undo_loads(scheduler, connectors)
+        queues.undo_loads(scheduler, connectors)
         # vLLM keeps the pages of steps under way from a connector's loads. The workers are past those steps.
         while scheduler.deferred_frees:
             scheduler.kv_cache_manager.block_pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
@@ -80,6 +82,18 @@ def install() -> None:
 
     EngineCore.reset_prefix_cache, EngineCore.resume_scheduler = reset_prefix_cache, resume_scheduler
     EngineCore.collective_rpc, EngineCore.set_weight_version = collective_rpc, set_weight_version
+    EngineCore.step = _prepared(EngineCore.step)
+    EngineCore.step_with_batch_queue = _prepared(EngineCore.step_with_batch_queue)
+
+
+def _prepared(step: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    @wraps(step)
+    def prepare_and_step(core: Any) -> Any:
+        if _ours(core.scheduler.connector, "leave_shared_cache"):
+            queues.requeue(core.scheduler)
+        return step(core)
+
+    return prepare_and_step
 
 
 def _doubt_weights(core: Any) -> None:
@@ -109,21 +123,6 @@ def _before_update(core: Any) -> None:
     core.tensorkeel_was_updated = True
     for connector in _ours(core.scheduler.connector, "leave_shared_cache"):
         connector.leave_shared_cache()
-
-
-def _undo_loads(scheduler: Any, connectors: list[Any]) -> None:
-    """Takes their pages from requests that have loaded blocks and not run yet. vLLM cannot preempt those."""
-    for request in scheduler.requests.values():
-        # Another connector may still be copying for its own.
-        is_ours = any(request in connector.loaded for connector in connectors)
-        is_loading = is_ours and request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
-        was_aborted = is_ours and request.is_finished()
-        is_waiting = request.status in (RequestStatus.WAITING, RequestStatus.PREEMPTED)
-        if is_loading or was_aborted or (is_waiting and request in scheduler._inflight_prefills):
-            scheduler.kv_cache_manager.free(request)
-            request.num_computed_tokens = 0
-        if is_loading:
-            scheduler.failed_recving_kv_req_ids.add(request.request_id)
 
 
 def _on_workers(core: Any, index: int, method: str, *arguments: object) -> list[Any]:
