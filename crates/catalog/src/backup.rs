@@ -91,9 +91,9 @@ impl Backup {
         let invalid = |reason: &str| CatalogError::Invalid(format!("this backup {reason}"));
         match Self::open(file).ok_or_else(|| invalid("was not made by `tensorkeel metadata backup`"))? {
             Ok(backup) => Ok(backup),
-            Err(Unreadable::LaterFormat(format)) => {
-                Err(invalid(&format!("has format {format}, but this version of tensorkeel reads {FORMAT}")))
-            }
+            Err(Unreadable::LaterFormat(format)) => Err(invalid(&format!(
+                "has format {format}, but this version of tensorkeel reads up to {FORMAT}"
+            ))),
             Err(error @ Unreadable::LaterField) => Err(invalid(&format!("cannot be read: {error}"))),
             Err(Unreadable::Malformed(_)) => Err(invalid("is damaged")),
         }
@@ -109,7 +109,7 @@ impl Backup {
         let (&format, rest) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
         let sound = rest.split_first_chunk().filter(|(digest, body)| Digest::of(body).0 == **digest);
         Some(match (u16::from_le_bytes(format), sound) {
-            (FORMAT, Some((_, body))) => Self::read(body),
+            (1..=FORMAT, Some((_, body))) => Self::read(body),
             (format, _) if format > FORMAT => Err(Unreadable::LaterFormat(format)),
             _ => Err(Unreadable::malformed("its checksum is wrong")),
         })

@@ -1,5 +1,6 @@
 //! Founding a cluster, joining it and leaving it.
 
+use bytes::Bytes;
 use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey, Protocols};
 use tensorkeel_stored::Unreadable;
 use tensorkeel_stored::catalog::FoundingTail;
@@ -11,8 +12,8 @@ use crate::{Catalog, CatalogError, Result, Watermark};
 
 /// How many members own shards at most, unless the first node says otherwise: see `journal/choice-of-owners.md`.
 pub const DEFAULT_MAX_OWNERS: u32 = 128;
-/// Raised whenever a key or a record changes its meaning.
-pub(crate) const FORMAT: u16 = 1;
+/// Raised whenever an earlier release would misread a key or a record. It is the one mark that every release checks.
+pub(crate) const FORMAT: u16 = 2;
 /// In place of the format, while a restore is under way.
 pub(crate) const RESTORING: u16 = 0;
 /// How often a change to a member's record may lose a race before it gives up.
@@ -58,7 +59,7 @@ pub struct Joined {
     pub packs_fp8: bool,
 }
 
-/// Written once for each generation. The format comes first, so that every version can read it.
+/// Written once for each generation, and again when its format is raised. The format comes first, so that every version can read it.
 pub(crate) struct Founding {
     pub(crate) format: u16,
     pub(crate) id: ClusterId,
@@ -96,12 +97,12 @@ impl Founding {
 
     pub(crate) fn find(record: &KeyValue) -> Result<Self> {
         match decode_plain(record)? {
-            FORMAT => decode(record),
+            1..=FORMAT => decode(record),
             RESTORING => {
                 Err(CatalogError::Unavailable("`tensorkeel metadata restore` has not finished".into()))
             }
             format => Err(CatalogError::Invalid(format!(
-                "the cluster's records have format {format}, but this version of tensorkeel reads {FORMAT}"
+                "the cluster's records have format {format}, but this version of tensorkeel reads up to {FORMAT}"
             ))),
         }
     }
@@ -110,7 +111,7 @@ impl Founding {
 impl Catalog {
     /// Makes this process the node called `applicant.name`, founding the cluster if there is none.
     ///
-    /// A node that an operator has drained still is.
+    /// A node that an operator has drained still is. A cluster of an earlier format is closed to its release for good.
     pub async fn join(&self, applicant: &Applicant) -> Result<Joined> {
         let founding = self.find_or_found(applicant).await?;
         let member = self.change_member(&applicant.name, |previous, revision| {
@@ -143,6 +144,16 @@ impl Catalog {
             max_owners,
             packs_fp8,
         })
+    }
+
+    /// The members, if the cluster is of an earlier format. Any that still runs loses the store when this process joins.
+    pub async fn members_of_earlier_format(&self) -> Result<Vec<Member>> {
+        match self.get(self.keys.cluster()).await?.as_ref().map(Founding::find).transpose()? {
+            Some(founding) if founding.format < FORMAT => {
+                Ok(self.census().await?.map_or_else(Vec::new, |census| census.members))
+            }
+            _ => Ok(Vec::new()),
+        }
     }
 
     /// The member called `name`.
@@ -226,10 +237,7 @@ impl Catalog {
 
         let founding = Founding::find(&record)?;
         match &applicant.remembered {
-            Some(mark) if mark.cluster == founding.id => {
-                self.guard.bind(founding.id, &record.value);
-                self.resume(mark).await?;
-            }
+            Some(mark) if mark.cluster == founding.id => {}
             // An operator has restored the store, so its revisions have nothing to do with the mark.
             Some(mark) if founding.id.succeeds(mark.cluster) => {}
             Some(mark) if founding.id.in_generation(mark.cluster.generation()) == mark.cluster => {
@@ -247,8 +255,29 @@ impl Catalog {
             }
             None => {}
         }
-        self.guard.bind(founding.id, &record.value);
-        Ok(founding)
+        let mark = applicant.remembered.as_ref().filter(|mark| mark.cluster == founding.id);
+        let raised = match founding.format {
+            FORMAT => Some(record.value.clone()),
+            _ if self.has_gone_backwards(mark).await? => None,
+            _ => Some(self.raise_format(&record, &founding).await?),
+        };
+        self.guard.bind(founding.id, raised.as_ref().unwrap_or(&record.value));
+        if let Some(mark) = mark {
+            self.resume(mark).await?;
+        }
+        raised
+            .map(|_| founding)
+            .ok_or_else(|| self.guard.refuse("it has lost a write that a node has seen".into()))
+    }
+
+    /// Returns the founding record that has replaced `record`. Every node that tries writes the same.
+    async fn raise_format(&self, record: &KeyValue, founding: &Founding) -> Result<Bytes> {
+        let (key, raised) = (self.keys.cluster(), encode(&Founding { format: FORMAT, ..*founding }));
+        let unchanged = Compare::value(key.clone(), record.value.clone());
+        let raise = Txn::when([unchanged], [Op::put(key.clone(), raised.clone())], []);
+        let after = self.transact(vec![raise.into(), Op::get(key)]).await?.records.pop();
+        let after = after.map(|it| it.value).filter(|it| *it == raised);
+        after.ok_or_else(|| CatalogError::Unavailable("its cluster has just been replaced".into()))
     }
 
     /// Replaces a member's record by compare-and-swap, and returns the new one. `None` is no record.
@@ -304,7 +333,7 @@ mod tests {
         };
 
         let refusal = read(FORMAT + 1).unwrap();
-        assert!(refusal.to_string().contains("format 2, but this version of tensorkeel reads 1"));
+        assert!(refusal.to_string().contains("format 3, but this version of tensorkeel reads up to 2"));
         assert!(!refusal.is_retryable() && read(RESTORING).unwrap().is_retryable());
     }
 

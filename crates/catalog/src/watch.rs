@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::Stream;
+use futures::{Stream, StreamExt, stream};
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{DriveGroup, Member, NodeKey, ShardConfig, ShardId, Stripe};
+use tensorkeel_stored::Unreadable;
 use tokio::time::{Instant, timeout_at};
 
 use crate::drive_groups::{deleted_by, group_in};
 use crate::etcd::kv::{KeyValue, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::history::{NOTE_TIMEOUT, Signature};
-use crate::keys::{MapKey, decode};
+use crate::keys::{MapKey, decode, unreadable};
 use crate::{Catalog, CatalogError, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -57,29 +58,22 @@ impl Catalog {
     /// First every record, then the changes, through any outage of the store.
     ///
     /// The stream never ends, and falls silent if the store is refused. After a long outage it may
-    /// repeat records that have not changed.
+    /// repeat records that have not changed. It is also silent for as long as any record cannot be read, since its reader
+    /// would take a member that is left out for dead.
     pub fn watch(&self) -> impl Stream<Item = Update> + Send + Unpin + use<> {
-        self.watch_from(0)
+        Follower::new(self.clone(), 0).into_stream()
     }
 
-    /// The same, but a cluster without shards has little news, and at first none, until it has so many `members`.
+    /// The same, once the first records are at hand. It fails if one of those cannot be read.
     ///
-    /// Each of a thousand hosts that start together would otherwise be told of every other's arrival, one by one.
-    pub fn watch_from(&self, members: u32) -> impl Stream<Item = Update> + Send + Unpin + use<> {
-        let follower = Follower {
-            awaited_members: members,
-            catalog: self.clone(),
-            has_listed: false,
-            seen: None,
-            members: BTreeSet::new(),
-            stripes: BTreeSet::new(),
-            changes: None,
-            held: None,
-            signature: None,
-        };
-        Box::pin(futures::stream::unfold(follower, |mut follower| async {
-            Some((follower.next().await, follower))
-        }))
+    /// A cluster without shards has little news, and at first none, until it has so many `members`. Each of a thousand
+    /// hosts that start together would otherwise be told of every other's arrival, one by one.
+    pub async fn watch_from(
+        &self,
+        members: u32,
+    ) -> Result<impl Stream<Item = Update> + Send + Unpin + use<>> {
+        let mut follower = Follower::new(self.clone(), members);
+        Ok(stream::iter([follower.next().await?]).chain(follower.into_stream()))
     }
 }
 
@@ -102,14 +96,36 @@ struct Follower {
 }
 
 impl Follower {
-    async fn next(&mut self) -> Update {
+    fn new(catalog: Catalog, awaited_members: u32) -> Self {
+        let (has_listed, seen, members, stripes, changes, held, signature) = Default::default();
+        Self { catalog, has_listed, awaited_members, seen, members, stripes, changes, held, signature }
+    }
+
+    fn into_stream(self) -> impl Stream<Item = Update> + Send + Unpin + use<> {
+        Box::pin(stream::unfold(self, |mut follower| async {
+            loop {
+                match follower.next().await {
+                    Ok(update) => return Some((update, follower)),
+                    Err(error) => tracing::error!(%error, "follows no change of members or shards meanwhile"),
+                }
+                tokio::time::sleep(LAST_RETRY.mul_f64(rand::random_range(1.0..2.0))).await;
+            }
+        }))
+    }
+
+    /// Fails only for a record that cannot be read.
+    async fn next(&mut self) -> Result<Update> {
         let mut retry = FIRST_RETRY;
         loop {
             match self.step().await {
-                Ok(Some(update)) => return update,
+                Ok(Some(update)) => return Ok(update),
                 Ok(None) => {}
-                Err(CatalogError::Regressed(_)) => std::future::pending().await,
-                Err(error) => {
+                Err(Setback::Record(error)) => {
+                    (self.seen, self.changes) = (None, None);
+                    return Err(error);
+                }
+                Err(Setback::Store(CatalogError::Regressed(_))) => std::future::pending().await,
+                Err(Setback::Store(error)) => {
                     // Once an outage, and not for a move to another member that works at the first try.
                     if retry == FIRST_RETRY * 2 {
                         tracing::warn!(%error, "lost the watch of members and shards");
@@ -124,7 +140,7 @@ impl Follower {
         }
     }
 
-    async fn step(&mut self) -> Result<Option<Update>> {
+    async fn step(&mut self) -> Result<Option<Update>, Setback> {
         if self.awaited_members > 0 {
             self.await_members().await?;
             self.seen = None;
@@ -156,7 +172,7 @@ impl Follower {
         for event in events {
             let Some(record) = &event.record else { continue };
             revision = record.mod_revision;
-            batch.add(&self.catalog, record, event.is_delete());
+            batch.add(&self.catalog, record, event.is_delete()).map_err(Setback::Record)?;
         }
         self.hold_back(&mut batch);
         Ok(Some(self.deliver(batch, revision).await))
@@ -202,7 +218,7 @@ impl Follower {
         }
     }
 
-    async fn list(&mut self) -> Result<Update> {
+    async fn list(&mut self) -> Result<Update, Setback> {
         let patience = LISTING_PATIENCE_PER_MEMBER * self.awaited_members.max(self.members.len() as u32);
         let patient = Catalog { patience, ..self.catalog.clone() };
         let reply = patient.transact(vec![Op::get_prefix(self.catalog.keys.map())]).await?;
@@ -211,7 +227,7 @@ impl Follower {
         let drive_groups = self.stripes.iter().map(|&stripe| (stripe, deleted_by(reply.revision))).collect();
         let mut batch = Batch { members, drive_groups, ..Batch::default() };
         for record in &reply.records {
-            batch.add(&self.catalog, record, false);
+            batch.add(&self.catalog, record, false).map_err(Setback::Record)?;
         }
         if !batch.shards.is_empty()
             || batch.members.values().flatten().count() >= self.awaited_members as usize
@@ -274,29 +290,35 @@ struct Batch {
 }
 
 impl Batch {
-    fn add(&mut self, catalog: &Catalog, record: &KeyValue, deleted: bool) {
-        let added = match catalog.keys.parse(&record.key) {
-            Some(MapKey::Member(key)) if deleted => {
-                self.members.insert(key, None);
-                Ok(())
+    fn add(&mut self, catalog: &Catalog, record: &KeyValue, deleted: bool) -> Result<()> {
+        match (catalog.keys.parse(&record.key), deleted) {
+            (Some(MapKey::Member(key)), true) => _ = self.members.insert(key, None),
+            (Some(MapKey::DriveGroup(stripe)), true) => {
+                self.drive_groups.insert(stripe, deleted_by(record.mod_revision));
             }
-            Some(MapKey::Member(key)) => decode(record).map(|member: Member| {
-                self.members.insert(key, Some(member));
-            }),
-            Some(MapKey::Shard) if !deleted => decode(record).map(|config: ShardConfig| {
+            (_, true) => {}
+            (Some(MapKey::Member(key)), _) => _ = self.members.insert(key, Some(decode(record)?)),
+            (Some(MapKey::Shard), _) => {
+                let config: ShardConfig = decode(record)?;
                 self.shards.insert(config.shard, config);
-            }),
-            Some(MapKey::DriveGroup(stripe)) => {
-                let group = if deleted { Ok(deleted_by(record.mod_revision)) } else { group_in(record) };
-                group.map(|group| _ = self.drive_groups.insert(stripe, group))
             }
-            Some(MapKey::Rules) if !deleted => decode(record).map(|rules| self.rules = Some(rules)),
-            Some(MapKey::Writer) if !deleted => Signature::of(record).map(|it| self.signature = Some(it)),
-            _ => Ok(()),
-        };
-        // One damaged record must not hide all the others.
-        if let Err(error) = added {
-            tracing::error!(%error, "skipped a record");
+            (Some(MapKey::DriveGroup(stripe)), _) => _ = self.drive_groups.insert(stripe, group_in(record)?),
+            (Some(MapKey::Rules), _) => self.rules = Some(decode(record)?),
+            (Some(MapKey::Writer), _) => self.signature = Some(Signature::of(record)?),
+            (None, _) => return Err(unreadable(record, Unreadable::LaterField)),
         }
+        Ok(())
+    }
+}
+
+/// Why a [`Follower`] has no news.
+enum Setback {
+    Store(CatalogError),
+    Record(CatalogError),
+}
+
+impl From<CatalogError> for Setback {
+    fn from(error: CatalogError) -> Self {
+        Self::Store(error)
     }
 }

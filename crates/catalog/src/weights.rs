@@ -231,8 +231,8 @@ impl Catalog {
             return Ok(Some(Touched::Any));
         };
         let Watched::Events(events) = open.next(&self.etcd).await? else { return Ok(None) };
-        let uploads = events.iter().filter_map(|event| decode::<Upload>(event.record.as_ref()?).ok());
-        Ok(Some(Touched::These(uploads.map(|upload| upload.id).collect())))
+        let uploads = events.iter().map(|event| Some(decode::<Upload>(event.record.as_ref()?).ok()?.id));
+        Ok(Some(uploads.collect::<Option<_>>().map_or(Touched::Any, Touched::These)))
     }
 
     fn unchanged(&self, members: &[Member]) -> impl Iterator<Item = Compare> {

@@ -101,14 +101,14 @@ async fn serve(
         .map_err(NodeError::doing(format!("listen on {}", config.socket.display())))?;
     let disk = Disk::load(&config.data_dir).map_err(NodeError::doing("read the saved weights"))?;
 
-    let joined = membership::join(&catalog, &config, address).await?;
+    let joined = membership::join(&catalog, &config, address, security.as_ref()).await?;
     let me = joined.member.id;
     tracing::info!(name = %config.name, id = ?me, address = joined.member.address, "joined");
     spawn_local(catalog.clone().keep_watermark(config.data_dir.clone()));
     let limit_bytes = config.cache_disk.as_ref().map_or(0, CacheDisk::checkpoint_bytes);
     let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key, limit_bytes);
     let found = saved.checkpoints_for(&checkpoint_file);
-    let updates = membership::catch_up(&catalog, &joined).await;
+    let updates = membership::catch_up(&catalog, &joined).await?;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
     let rdma = cards.as_ref().and_then(|cards| cards.rdma.clone());

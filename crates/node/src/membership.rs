@@ -2,14 +2,15 @@
 
 use std::fs::{File, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
-use tensorkeel_catalog::{Applicant, Catalog, Joined, Update, Watermark};
-use tensorkeel_core::Name;
-use tensorkeel_transport::Links;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use tensorkeel_catalog::{Applicant, Catalog, CatalogError, Joined, Update, Watermark};
+use tensorkeel_core::{Member, Name};
+use tensorkeel_transport::{Links, Security, finds_other_release};
 use tokio::time::{sleep, timeout};
 
 use crate::directory::Directory;
@@ -20,6 +21,9 @@ use crate::weights::Weights;
 use crate::{Config, NodeError};
 
 const JOIN_RETRY: Duration = Duration::from_millis(250);
+/// How many members are asked whether they still run an earlier release, and how long they have to answer.
+const PROBED_MEMBERS: usize = 32;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host without shards takes a burst of changes together, since each batch costs it a pass over the shards.
 const WARD_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
 const MAX_WARD_PAUSE: Duration = Duration::from_secs(1);
@@ -45,7 +49,12 @@ pub(crate) async fn is_known(catalog: &Catalog, name: &Name) -> bool {
 }
 
 /// Registers a new incarnation, waiting for the metadata store for as long as it takes.
-pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) -> Result<Joined, NodeError> {
+pub(crate) async fn join(
+    catalog: &Catalog,
+    config: &Config,
+    address: String,
+    security: Option<&Security>,
+) -> Result<Joined, NodeError> {
     let remembered =
         Watermark::load(&config.data_dir).map_err(NodeError::doing("read the data directory"))?;
     let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
@@ -62,17 +71,55 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
         remembered,
     };
     loop {
-        match catalog.join(&applicant).await {
+        let outcome = match earlier_release(catalog, &config.name, security).await {
+            Ok(Some(member)) => {
+                tracing::warn!(%member, "waiting for a member that runs an earlier release: stop the whole cluster to upgrade it");
+                sleep(PROBE_TIMEOUT).await;
+                continue;
+            }
+            Ok(None) => catalog.join(&applicant).await,
+            Err(error) => Err(error),
+        };
+        match outcome {
             Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for the metadata store"),
             Err(error) => {
                 // It says whether a later life must still write a refusal into the store.
                 catalog.save_watermark(&config.data_dir).await;
                 return Err(error.into());
             }
-            Ok(joined) => return Ok(joined),
+            Ok(joined) => {
+                mark_format(config.data_dir.clone());
+                return Ok(joined);
+            }
         }
         sleep(JOIN_RETRY).await;
     }
+}
+
+/// A member that would lose etcd if this node joined. So a rolling upgrade stops at its first host, and can be undone.
+async fn earlier_release(
+    catalog: &Catalog,
+    me: &Name,
+    security: Option<&Security>,
+) -> Result<Option<Name>, CatalogError> {
+    let mut members = catalog.members_of_earlier_format().await?;
+    members.retain(|member| member.name != *me);
+    members.sort_by_key(|member| (member.silent, member.stopping));
+    let probe = async |member: Member| {
+        let found = timeout(PROBE_TIMEOUT, finds_other_release(&member.address, security)).await;
+        matches!(found, Ok(Ok(true))).then_some(member.name)
+    };
+    let probes: FuturesUnordered<_> = members.into_iter().take(PROBED_MEMBERS).map(probe).collect();
+    Ok(probes.filter_map(std::future::ready).next().await)
+}
+
+/// A host whose disk fails or hangs still takes part. etcd's own mark keeps earlier releases off it.
+fn mark_format(data_dir: PathBuf) {
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = tensorkeel_stored::mark_folder(&data_dir) {
+            tracing::warn!(%error, "cannot mark the data directory's format");
+        }
+    });
 }
 
 /// Every record and then the changes. It returns once the records are at hand, so that a node which has just
@@ -80,10 +127,9 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
 pub(crate) async fn catch_up(
     catalog: &Catalog,
     joined: &Joined,
-) -> impl Stream<Item = Update> + Unpin + use<> {
+) -> Result<impl Stream<Item = Update> + Unpin + use<>, CatalogError> {
     let is_large = joined.initial_hosts > joined.max_owners;
-    let mut updates = catalog.watch_from(if is_large { joined.initial_hosts } else { 0 });
-    stream::iter(updates.next().await).chain(updates)
+    catalog.watch_from(if is_large { joined.initial_hosts } else { 0 }).await
 }
 
 /// Passes on every change, until the store says that this process is no longer a member.

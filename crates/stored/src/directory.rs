@@ -412,7 +412,7 @@ pub fn read(mut body: &[u8]) -> Result<Option<(Header, Parts<'_>)>, Unreadable> 
     Ok(Some(match format {
         ..9 => return Ok(None),
         9 => (format9::directory::header(header)?, Box::new(frames.map(|it| format9::directory::shard(it?)))),
-        FORMAT => (decode_known(header)?, Box::new(frames.map(|it| decode_known(it?)))),
+        10..=FORMAT => (decode_known(header)?, Box::new(frames.map(|it| decode_known(it?)))),
         _ => return Err(Unreadable::LaterFormat(format)),
     }))
 }

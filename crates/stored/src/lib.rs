@@ -1,6 +1,6 @@
 //! The formats of what outlasts a process: plain numbers and strings, which share no type with the wire or the node.
 //!
-//! Format 10 is Protocol Buffers, and grows by new fields. A field that has its default takes no bytes. A reader
+//! Formats 10 and 11 are Protocol Buffers, and grow by new fields. A field that has its default takes no bytes. A reader
 //! refuses whatever has a field that it does not know, since it cannot tell what ignoring that would lose.
 //! `CONTRIBUTING.md` has the rules for a change, and `journal/stored-formats.md` the reasons.
 
@@ -14,9 +14,8 @@ use std::{fs, io};
 
 use prost::Message;
 
-/// Raised only for a change that new fields cannot express. A build of a later format must create the file
-/// `format-N` in a folder before it changes anything else there: see [`check_folder`].
-pub const FORMAT: u16 = 10;
+/// Raised to keep out earlier builds that would misread what this one stores: see [`mark_folder`].
+pub const FORMAT: u16 = 11;
 
 /// Why bytes whose checksum holds cannot be read. They are not damaged, so the reader must leave them alone.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +68,14 @@ pub fn check_folder(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Makes `folder` fail the [check](check_folder) of every build of an earlier format.
+pub fn mark_folder(folder: &Path) -> io::Result<()> {
+    match fs::File::create_new(folder.join(format!("format-{FORMAT}"))) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        created => created.and_then(|_| fs::File::open(folder)?.sync_all()),
+    }
 }
 
 /// Decodes `bytes`, unless any message in them has a field that `M` lacks.

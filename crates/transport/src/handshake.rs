@@ -11,11 +11,12 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, NodeId, Protocol, frame};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::Service;
 use crate::endpoint::{Endpoint, Whereabouts};
+use crate::tls::Handshakes;
+use crate::{Security, Service};
 
 /// The longest frame of a handshake.
 pub(crate) const MAX_BYTES: usize = 1024;
@@ -24,6 +25,8 @@ const MAGIC: [u8; 4] = *b"keel";
 const TLS_OPENING: &[u8] = &[22, 3];
 /// How the reason begins for which a superseded caller is refused.
 const LATER_LIFE: &str = "a later life of";
+/// The same for one of another protocol version.
+const SPEAKS: &str = "the callee speaks";
 
 /// The caller's first frame, after the magic and the protocol version.
 #[derive(Serialize, Deserialize)]
@@ -88,7 +91,7 @@ impl Hello {
         };
         let protocol = Protocol(u16::from_le_bytes(*version));
         if !endpoint.protocols.contains(protocol) {
-            let reason = format!("the callee speaks {}, not {}", endpoint.protocols, protocol.0);
+            let reason = format!("{SPEAKS} {}, not {}", endpoint.protocols, protocol.0);
             return Err(refusal(false, reason));
         }
         let hello: Self = protocol.decode(rest).map_err(|error| refusal(false, error.to_string()))?;
@@ -140,6 +143,22 @@ impl From<Refusal> for io::Error {
         let kind = if refusal.gone { io::ErrorKind::ConnectionRefused } else { io::ErrorKind::InvalidData };
         Self::new(kind, refusal)
     }
+}
+
+/// Whether a node that has joined answers at `address`, and may be of a release with which this one cannot work.
+///
+/// With `security`, any node that has a certificate of this cluster counts.
+pub async fn finds_other_release(address: &str, security: Option<&Security>) -> io::Result<bool> {
+    let mut socket = TcpStream::connect(address).await?;
+    if let Some(security) = security {
+        return security.call(&socket, &Handshakes::default()).await.map(|_| true);
+    }
+    let (mut preamble, mut header) = (Vec::new(), [0; frame::HEADER_BYTES]);
+    frame::encode(&(MAGIC, Protocol::NEWEST.0.to_le_bytes()), &mut preamble);
+    socket.write_all(&preamble).await?;
+    socket.read_exact(&mut header).await?;
+    let answer = Protocol::NEWEST.decode::<Answer>(&read_first_frame(&mut socket, header).await?);
+    Ok(answer.map_err(invalid_data)?.is_err_and(|refusal| refusal.reason.starts_with(SPEAKS)))
 }
 
 /// The frame that holds `answer`.

@@ -22,6 +22,7 @@ mod tls;
 mod workers;
 
 pub use descriptors::raise_descriptor_limit;
+pub use handshake::finds_other_release;
 pub use links::{Channel, Down, Links, MAX_MESSAGE_BYTES};
 pub use listener::{Listener, Transport};
 pub use packing::Packing;

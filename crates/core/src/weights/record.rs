@@ -58,7 +58,11 @@ impl Model {
     pub fn follows(&self, earlier: &Self) -> bool {
         let keeps = |name| self.meaning_of(name) == earlier.meaning_of(name);
         let mut names = earlier.versions.keys().chain(earlier.retired.keys());
+        // That is how release 0.1.0 has noted a record that a later one wrote.
+        let without_moments =
+            || Self { deletions: BTreeMap::new(), saved_in: BTreeMap::new(), ..self.clone() };
         self == earlier
+            || self.generation == earlier.generation && without_moments() == *earlier
             || self.generation > earlier.generation
                 && names.all(|name| earlier.meaning_of(name).is_none() || keeps(name))
     }

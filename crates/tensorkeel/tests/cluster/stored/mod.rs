@@ -5,16 +5,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
 use socket2::Socket;
+use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::{Blocks, Client, Error, Key, TenantRules};
 use tensorkeel_cluster::{ClusterOptions, Disk, Members};
-use tensorkeel_core::Digest;
 use tensorkeel_core::engine::Retention;
+use tensorkeel_core::{Digest, Name, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::command::{report, tensorkeel};
@@ -421,8 +423,8 @@ async fn a_later_format_or_an_unreadable_directory_stops_the_node_before_it_chan
     let intact = fs::read(&file)?;
     let seal = |body: &[u8]| fs::write(&file, [MAGIC, &Digest::of(body).0, body].concat());
 
-    seal(&[1, 0, 0, 0, 11])?;
-    stored.is_refused(&["saved directory", "format 11", "reads up to 10"]).await?;
+    seal(&[1, 0, 0, 0, 12])?;
+    stored.is_refused(&["saved directory", "format 12", "reads up to 11"]).await?;
     // Its header has a field with the tag 15.
     seal(&[3, 0, 0, 0, 10, 15 << 3, 1])?;
     stored.is_refused(&["saved directory", "a later release"]).await?;
@@ -435,9 +437,9 @@ async fn a_later_format_or_an_unreadable_directory_stops_the_node_before_it_chan
     fs::remove_dir(&file)?;
     fs::write(&file, intact)?;
     for folder in [data_dir.clone(), data_dir.join("cache/tensorkeel-cache")] {
-        fs::write(folder.join("format-11"), "")?;
-        stored.is_refused(&[&folder.to_string_lossy(), "format 11"]).await?;
-        fs::remove_file(folder.join("format-11"))?;
+        fs::write(folder.join("format-12"), "")?;
+        stored.is_refused(&[&folder.to_string_lossy(), "format 12"]).await?;
+        fs::remove_file(folder.join("format-12"))?;
     }
 
     stored.start().await?;
@@ -463,4 +465,93 @@ async fn a_wrong_or_missing_key_stops_the_node_before_it_changes_anything() -> R
 
     stored.start().await?;
     stored.is_whole().await
+}
+
+/// `/tensorkeel/cluster`, and the range of `/tensorkeel/map/m/`, in Base64.
+const FOUNDING: &str = "L3RlbnNvcmtlZWwvY2x1c3Rlcg==";
+const MEMBERS: [&str; 2] = ["L3RlbnNvcmtlZWwvbWFwL20v", "L3RlbnNvcmtlZWwvbWFwL20w"];
+
+/// The keys, still in Base64, and the values of a `range` of etcd's records.
+async fn records(cluster: &Fixture, range: serde_json::Value) -> Result<Vec<(serde_json::Value, Vec<u8>)>> {
+    let reply = transact(cluster, &[json!({ "request_range": range })]).await?;
+    let records = reply["responses"][0]["response_range"]["kvs"].as_array().context("there is none")?;
+    let read = |it: &serde_json::Value| {
+        Ok((it["key"].clone(), BASE64_STANDARD.decode(it["value"].as_str().unwrap_or_default())?))
+    };
+    records.iter().map(read).collect()
+}
+
+/// Every earlier release refuses any format of etcd's records but 1, and that of protocol 10 a folder's later mark.
+#[tokio::test]
+async fn an_upgrade_waits_for_the_earlier_release_to_stop_and_then_shuts_it_out() -> Result<()> {
+    let stored = Stored::unpack(&Path::new(ARCHIVES).join("protocol-10.tar.gz")).await?;
+    let (cluster, mark) = (&stored.cluster, stored.cluster.data_dir(0)?.join("format-11"));
+    let format = async || anyhow::Ok(records(cluster, json!({ "key": FOUNDING })).await?[0].1[0]);
+    let old_node = TcpListener::bind("127.0.0.1:0").await?;
+    let catalog = Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?;
+    let recorded = catalog.member(&Name::new("host-1")?).await?.context("it is no member")?.address;
+    let address = old_node.local_addr()?.to_string();
+    for (key, mut value) in records(cluster, json!({"key": MEMBERS[0], "range_end": MEMBERS[1]})).await? {
+        if let Some(at) = value.windows(recorded.len()).position(|it| it == recorded.as_bytes()) {
+            value.splice(
+                at - 1..at + recorded.len(),
+                [address.len() as u8].into_iter().chain(address.bytes()),
+            );
+            transact(
+                cluster,
+                &[json!({"request_put": {"key": key, "value": BASE64_STANDARD.encode(value)}})],
+            )
+            .await?;
+        }
+    }
+    let refuse_callers = tokio::spawn(async move {
+        let mut refusal = Vec::new();
+        frame::encode(&Err::<(), _>((false, "the callee speaks protocol version 10, not 11")), &mut refusal);
+        while let Ok((mut caller, _)) = old_node.accept().await {
+            _ = caller.write_all(&refusal).await;
+            _ = caller.read_to_end(&mut Vec::new()).await;
+        }
+    });
+
+    let waits = async || Ok(cluster.log(0)?.contains("runs an earlier release"));
+    tokio::select! {
+        started = cluster.restart(0, Disk::Same) => panic!("it did not wait: {started:?}"),
+        waiting = eventually("it waits", waits) => waiting?,
+    }
+    assert_eq!((format().await?, mark.exists()), (1, false));
+
+    refuse_callers.abort();
+    stored.start().await?;
+    eventually("the folder is marked", async || Ok(mark.exists())).await?;
+    assert_eq!(format().await?, 2);
+    assert!(catalog.back_up().await?.encode().starts_with(b"tensorkeel catalog\n\x02\0"));
+    stored.is_whole().await
+}
+
+#[tokio::test]
+async fn a_member_whose_record_cannot_be_read_is_not_taken_for_dead() -> Result<()> {
+    let (cluster, names) =
+        (Fixture::start(4).await?, Vec::from_iter((0..40).map(|it| format!("agent-{it}"))));
+    for name in &names {
+        cluster.caches[0].open(name).await?.append(crate::fixture::blocks(0..1, 64)).await?;
+    }
+    cluster.terminate(3).await?;
+    let mut others = records(&cluster, json!({"key": MEMBERS[0], "range_end": MEMBERS[1]})).await?;
+    others.retain(|(_, value)| !String::from_utf8_lossy(value).contains("host-3"));
+    let write_with = async |tail: &[u8]| {
+        let put = |(key, value): &(_, Vec<u8>)| json!({"request_put": {"key": key, "value": BASE64_STANDARD.encode([value, tail].concat())}});
+        transact(&cluster, &Vec::from_iter(others.iter().map(put))).await
+    };
+    write_with(&[15 << 3, 1]).await?;
+
+    let refusal = cluster.restart(3, Disk::Same).await.err().context("it has started")?.to_string();
+
+    assert!(refusal.contains("cannot read etcd's record"), "{refusal}");
+    write_with(&[]).await?;
+    cluster.restart(3, Disk::Same).await?;
+    cluster.wait_ready().await?;
+    for name in &names {
+        assert_eq!(cluster.caches[0].read(name).await?.len(), 1);
+    }
+    Ok(())
 }
