@@ -66,7 +66,7 @@ def test_an_ordinary_engine_keeps_the_names_of_its_stored_cache_on_any_gpu(confi
     config.load_config.model_loader_extra_config = {"enable_multithread_load": True}
     # These change only with the version of vLLM or transformers.
     released = (
-        "vllm/one/float32/b32/r0of1/69937426af52b18c1eb781488554b6f9",
+        "vllm/one/float32/b32/r0of1/cd7915763764ea7885cb29831322d374",
         "##tensorkeel-f59382359cd719cc40df93d2cf6d4d91",
     )
 

@@ -137,3 +137,28 @@ def test_puts_that_time_out_are_not_tried_for_a_while_and_hits_go_on(
         late += 2 * TIMEOUT_S
         until(saves)
         assert saves()
+
+
+def test_weights_that_are_copied_over_a_download_have_another_identity(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (blob := tmp_path / "blobs" / ("a" * 64)).parent.mkdir()
+    (snapshot := tmp_path / "snapshot").mkdir()
+    monkeypatch.setattr(identity, "_downloaded", lambda *_: snapshot)
+    before_download = identity.stamp("acme/model")
+    blob.write_bytes(b"downloaded")
+    (snapshot / "weights.bin").symlink_to(blob)
+    downloaded, before_copy = identity.weights_at(snapshot), identity.stamp("acme/model")
+    assert identity.weights_since(before_download, "acme/model") == downloaded
+
+    (snapshot / "weights.bin").write_bytes(b"tuned")
+
+    assert identity.weights_at(snapshot) != downloaded
+    assert identity.weights_since(before_copy, "acme/model") is None
+
+
+def test_no_adapter_finds_what_protocol_10_stored() -> None:
+    parts = ["engine", "weights", "float32", "b32", "r0"]
+    name = identity.namespace("engine", "weights", dtype="float32", block_tokens=32, rank="0", layout={})
+
+    assert name != "/".join([*parts, identity.digest([parts, {}])])

@@ -7,7 +7,6 @@ change, so weights are known by their contents.
 import hashlib
 import json
 import os
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -26,6 +25,8 @@ CHECKOUT_MARKER = "tensorkeel.json"
 LMCACHE_MARK = "##tensorkeel-"
 LMCACHE_SPLIT = "##split-among-servers"
 """Before that mark, it says that the engine's ranks are divided among several servers."""
+# Raise it when a release may have stored wrong blocks. Every adapter then misses its stored cache once.
+_GENERATION = 2
 _PROCESSOR_FILES = "*processor*.json"
 # Beside the configuration, these choose the shards, or decide what is computed from them.
 _SETTINGS_FILES = ("*.index*.json", "*quant*.json", "params.json", "*.py", _PROCESSOR_FILES)
@@ -56,7 +57,7 @@ def namespace(
     ``model`` is only a name for operators, and no part of the result.
     """
     parts = [engine, weights, str(dtype).removeprefix("torch."), f"b{block_tokens or ''}", f"r{rank}"]
-    name = "/".join([*(part[:64] for part in parts), digest([parts, layout])])
+    name = "/".join([*(part[:64] for part in parts), digest([_GENERATION, parts, layout])])
     settings = {"engine": engine, "weights": weights, "dtype": parts[2], "block_tokens": block_tokens}
     descriptions.note(
         name, model or weights, settings | (layout if isinstance(layout, dict) else {"layout": layout})
@@ -86,14 +87,16 @@ def stamp(model: StrPath, revision: str | None = None, config: str = "config.jso
     path = Path(model).absolute()
     try:
         if not path.exists():
-            # A repository's folder is named by its commit, and the engine may still have to fill it.
-            return str(_downloaded(str(model), revision, config))
+            # The engine may still have to fill a repository's folder, so each file has a line of its own.
+            folder = _downloaded(str(model), revision, config)
+            files = _weight_files(folder) + _settings_files(folder, config)
+            return "\n".join([str(folder), *(_stamp_of([(file, file.stat())]) for file in files)])
         stats = _stats(path, config)
     except ValueError:
         return ""
     except OSError:
         return os.urandom(16).hex()  # They are changing right now.
-    return digest([[name, it.st_dev, it.st_ino, it.st_size, it.st_ctime_ns] for name, it in stats])
+    return _stamp_of(stats)
 
 
 def weights_since(
@@ -106,7 +109,7 @@ def weights_since(
 
     def is_unchanged() -> bool:
         is_first_download = not before and not Path(model).exists()
-        return is_first_download or stamp(model, revision, config) == before
+        return is_first_download or set(before.split("\n")) <= set(stamp(model, revision, config).split("\n"))
 
     if not is_unchanged():
         return None
@@ -143,8 +146,10 @@ def processor_at(model: StrPath, revision: str | None = None) -> str:
         return ""
 
 
-def settings_at(folder: StrPath) -> str:
-    """The identity of the files that say what is computed from a folder's weights."""
+def settings_at(folder: StrPath, revision: str | None = None) -> str:
+    """The identity of the files that say what is computed from a folder's or a repository's weights."""
+    with suppress(ValueError):
+        folder = folder if Path(folder).exists() else _downloaded(str(folder), revision, "config.json")
     files = [file for file in _settings_files(Path(folder), "config.json") if ".index" not in file.name]
     return digest([[file.name for file in files], _hash_files(files)])
 
@@ -171,6 +176,10 @@ def digest(value: object) -> str:
 def cache_dir() -> Path:
     """Where the adapters keep files that can be made again."""
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tensorkeel"
+
+
+def _stamp_of(stats: list[tuple[Path, os.stat_result]]) -> str:
+    return digest([[name, it.st_dev, it.st_ino, it.st_size, it.st_ctime_ns] for name, it in stats])
 
 
 def _stats(path: Path, config: str) -> list[tuple[Path, os.stat_result]]:
@@ -225,8 +234,6 @@ def _hash_each(files: list[Path]) -> list[str]:
 
 def _hash_file(path: Path, note: Path | None, settled_at: float) -> str:
     target = path.resolve()
-    if target.parent.name == "blobs" and re.fullmatch("[0-9a-f]{64}", target.name):
-        return target.name  # Hugging Face's cache has named it by this very hash.
     if note:
         with suppress(OSError):
             if len(known := note.read_text()) == 64:
