@@ -1,9 +1,10 @@
 """A block is shared only if the model computed it from the tokens that its key covers, and nothing else."""
 
-from contextlib import closing
+from contextlib import closing, contextmanager
 from copy import deepcopy
-from functools import partial
+from functools import partial, wraps
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -509,3 +510,88 @@ def test_a_forward_that_is_compiled_as_one_graph_takes_turns(hosts):
             assert turn.save(answer)
     finally:
         torch.compiler.reset()
+
+
+@contextmanager
+def trained(model):
+    before, ids = deepcopy(model.state_dict()), torch.tensor([prompt("lesson", 20)])
+    model(ids, labels=ids).loss.backward()
+    torch.optim.AdamW(model.parameters(), lr=5e-3).step()
+    yield
+    model.load_state_dict(before)
+
+
+@contextmanager
+def with_one_row_written(model):
+    row = model.model.layers[0].self_attn.v_proj.weight.data[5]
+    row.neg_()
+    yield
+    row.neg_()
+
+
+def steered(model):
+    return model.model.layers[0].register_forward_hook(lambda module, inputs, output: output + 1)
+
+
+def steered_from_outside(model):
+    return torch.nn.modules.module.register_module_forward_hook(
+        lambda module, inputs, output: output + 1 if module is model.model.layers[0] else None
+    )
+
+
+def with_another_forward(model):
+    forward = (mlp := model.model.layers[0].mlp).forward
+    return patch.object(mlp, "forward", wraps(forward)(lambda states: -forward(states)))
+
+
+def with_another_layer(model):
+    return patch.dict(model.model.layers[0].mlp._modules, act_fn=torch.nn.Tanh())
+
+
+@pytest.mark.parametrize(
+    "changed",
+    [trained, with_one_row_written, steered, steered_from_outside, with_another_forward, with_another_layer],
+)
+def test_a_model_shares_only_while_it_is_as_its_namespace_says(hosts, changed, caplog):
+    here, there = hosts(model := small("llama"))
+    tokens = prompt(changed.__name__, 100)
+    begun = here.restore(None, tokens)
+    with changed(model):
+        assert [take_turn(sessions, tokens)[1] for sessions in (here, hosts(model)[0])] == [0, 0]
+        answer = generate(model, tokens, begun.cache)
+    assert not begun.save(answer)
+    assert "does not use the shared cache" in caplog.text
+
+    assert [take_turn(sessions, tokens)[1] for sessions in (there, here)] == [0, 96]
+
+    restored = here.restore(None, tokens)
+    with changed(model):
+        assert take_turn(there, tokens)[1] == 0
+        with pytest.raises(ValueError, match="tensorkeel cannot use a restored cache"):
+            generate(model, tokens, restored.cache)
+
+
+class Shift(torch.nn.Module):
+    def __init__(self, by):
+        super().__init__()
+        self.by = torch.tensor(by)
+
+    def forward(self, states):
+        return states + self.by
+
+
+def test_a_layer_of_the_callers_is_known_by_its_attributes(hosts):
+    model, seen = small("llama"), []
+    for by in (1.0, 2.0, 1.0):
+        model.model.layers[0].mlp.act_fn = Shift(by)
+        seen.append(hosts(model)[0].namespace)
+
+    assert seen[0] == seen[2] != seen[1]
+
+
+def test_the_hooks_by_which_transformers_records_states_end_no_sharing(hosts):
+    here, there = hosts(model := small("llama"))
+    tokens = prompt("recorded", 100)
+    model(torch.tensor([tokens]), output_hidden_states=True)
+
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [0, 96]

@@ -6,6 +6,7 @@ Nothing here may be called while the tensors' memory is unmapped, as it is in an
 import hashlib
 import json
 import logging
+import re
 import secrets
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -31,10 +32,11 @@ class Watch:
     A write through ``.data``, or to a tensor made in inference mode, moves no address and no version counter.
     So a look also reads the start of every row and the top of every column, and audits 16 MiB, other ones
     each time. Only a write to a few elements within a row can escape it, until their turn in the audit.
+    It leaves out the tensors in whose names the pattern ``ignored`` is found.
     """
 
-    def __init__(self, model: torch.nn.Module) -> None:
-        self._model = model
+    def __init__(self, model: torch.nn.Module, *, ignored: str | None = None) -> None:
+        self._model, self._ignored = model, ignored
         self._outline: object = None
         self._checksums: list[bytes] = []
         self._next = 0
@@ -46,7 +48,7 @@ class Watch:
         A ``thorough`` look audits everything, which reads as much memory as computing two tokens does.
         """
         try:
-            tensors = _tensors(self._model, buffers=True)
+            tensors = _tensors(self._model, True, self._ignored)
             filled = [it for it in tensors.values() if _is_filled(it)]
             outline = [_place(self._model, *item) for item in tensors.items()], _sample(filled)
             if outline == self._outline and self._passes_audit(filled, thorough):
@@ -70,11 +72,11 @@ class Watch:
         return True
 
 
-def digest_of(model: torch.nn.Module, *, buffers: bool = False) -> str | None:
+def digest_of(model: torch.nn.Module, *, buffers: bool = False, ignored: str | None = None) -> str | None:
     """Of all its parameters, and comparable only within this process. `None` if they cannot be read."""
     found = hashlib.sha256()
     try:
-        for name, tensor in sorted(_tensors(model, buffers).items()):
+        for name, tensor in sorted(_tensors(model, buffers, ignored).items()):
             found.update(json.dumps([name, str(tensor.dtype), list(tensor.shape)]).encode())
             found.update(_sums(_bytes_of(tensor)) if tensor.numel() else _marks(model, name))
     except _UNREADABLE as error:
@@ -88,22 +90,31 @@ def hashes_of(model: torch.nn.Module, *, buffers: bool = False) -> dict[str, str
 
     A tensor whose contents are not in the model, because it is empty or offloaded, has `None`.
     """
-
-    def hash_of(tensor: torch.Tensor) -> str | None:
-        if not _is_filled(tensor):
-            return None
-        found = hashlib.sha256(json.dumps([str(tensor.dtype), list(tensor.shape)]).encode())
-        for piece in _bytes_of(tensor).split(_PIECE_BYTES):
-            found.update(piece.cpu().numpy().data)
-        return found.hexdigest()
-
     tensors = _tensors(model, buffers)
     with ThreadPoolExecutor(8) as pool:
         return dict(zip(tensors, pool.map(hash_of, tensors.values()), strict=True))
 
 
-def _tensors(model: torch.nn.Module, buffers: bool) -> dict[str, torch.Tensor]:
-    return dict(_plain([*model.named_parameters(), *(model.named_buffers() if buffers else ())]))
+def hash_of(tensor: torch.Tensor) -> str | None:
+    """As `hashes_of`, for one."""
+    if not _is_filled(tensor):
+        return None
+    found = hashlib.sha256(json.dumps([str(tensor.dtype), list(tensor.shape)]).encode())
+    for piece in _bytes_of(tensor).split(_PIECE_BYTES):
+        found.update(piece.cpu().numpy().data)
+    return found.hexdigest()
+
+
+def _tensors(model: torch.nn.Module, buffers: bool, ignored: str | None = None) -> dict[str, torch.Tensor]:
+    """Each once, by its first name that is not ignored."""
+    found: dict[int, tuple[str, torch.Tensor]] = {}
+    for name, tensor in (
+        *model.named_parameters(),
+        *(model.named_buffers(remove_duplicate=False) if buffers else ()),
+    ):
+        if not (ignored and re.search(ignored, name)):
+            found.setdefault(id(tensor), (name, tensor))
+    return dict(_plain(found.values()))
 
 
 def _plain(tensors: Iterable[tuple[str, object]]) -> Iterator[tuple[str, torch.Tensor]]:

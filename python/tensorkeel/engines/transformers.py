@@ -1,7 +1,6 @@
 """transformers: load a model from the layer, and keep a conversation's cache in a session."""
 
 import hashlib
-import inspect
 import re
 import threading
 from array import array
@@ -11,7 +10,6 @@ from contextlib import contextmanager, nullcontext
 from typing import Any, NoReturn
 
 import torch
-import transformers
 from transformers import cache_utils
 from transformers.cache_utils import (
     DynamicCache,
@@ -26,6 +24,7 @@ from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import copy_blocks
+from tensorkeel.engines.transformers_changes import modules_of
 from tensorkeel.engines.transformers_inputs import PROBED, Inputs, Rules
 from tensorkeel.engines.transformers_loader import load
 
@@ -47,7 +46,7 @@ class Sessions:
     """The conversations of one model, one sequence at a time.
 
     The namespace covers the parameters as they are now, which takes a second for each few gigabytes, unless
-    ``weights`` names them. After changing them, make a new one.
+    ``weights`` names them. While they differ from that, nothing is restored or saved.
     """
 
     # `weights` names the weights, and so saves hashing them. Off because a name that outlives its contents
@@ -95,6 +94,7 @@ class Sessions:
             "adapters": self.rules.adapters,
             "autocast": self.rules.autocast,
             "attention": self.rules.attention,
+            "code": modules_of(self.rules.model),
             "buffers": _hash_buffers(model),
             "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
@@ -104,7 +104,7 @@ class Sessions:
             dtype=model.dtype,
             block_tokens=block_tokens,
             rank="0",
-            layout=layout | identity.present(code=_foreign_code(model)),
+            layout=layout,
             model=model.config.name_or_path,
         )
 
@@ -138,7 +138,10 @@ class Turn:
         self, sessions: Sessions, session: str | None, tokens: Sequence[int], tenant: str | None = None
     ) -> None:
         self._sessions = sessions
-        self._is_shared = sessions.rules.may_share(tokens)
+        changes = sessions.rules.changes
+        changes.look(thorough=True)
+        self._changes_seen = changes.count
+        self._is_shared = not changes.doubt() and sessions.rules.may_share(tokens)
         if self._is_shared:
             sessions.rules.forget_pictures()
         else:
@@ -190,6 +193,10 @@ class Turn:
         whole = min(len(keys), held // size)
         sound = min(whole, self._inputs.agreement(tokens) // size)
         if not self._is_shared or sound < len(self._keys):
+            return False
+        changes = self._sessions.rules.changes
+        changes.look(thorough=True)
+        if changes.doubt() or changes.count != self._changes_seen:
             return False
         # Nobody can resume from a block after a hybrid's checkpoint.
         keys = self._keys if self._sessions.is_hybrid else keys[:sound]
@@ -334,18 +341,6 @@ def _keys(tokens: Sequence[int], block_tokens: int) -> list[bytes]:
 
 def _as_bytes(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.detach().cpu().contiguous().view(-1).view(torch.uint8)
-
-
-def _foreign_code(model: Any) -> list[str]:
-    """What the version of transformers does not cover: a folder's own code, and classes of the caller's."""
-    found = set()
-    for kind in {type(one) for one in model.modules()}:
-        package = kind.__module__.partition(".")[0]
-        if package == "transformers_modules":
-            found.add(identity.digest(inspect.getsource(inspect.getmodule(kind) or kind)))
-        elif issubclass(kind, transformers.PreTrainedModel) and package not in ("transformers", "torch"):
-            found.add(f"{kind.__module__}.{kind.__qualname__}")
-    return sorted(found)
 
 
 def _hash_parameters(model: Any) -> str:

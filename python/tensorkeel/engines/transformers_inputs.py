@@ -13,6 +13,8 @@ from typing import Any
 import torch
 import transformers
 
+from tensorkeel.engines.transformers_changes import Changes
+
 # Arguments that are checked one by one, or that leave keys and values as they are.
 _KNOWN_ARGUMENTS = frozenset(
     {"input_ids", "attention_mask", "position_ids", "cache_position", "past_key_values", "use_cache"}
@@ -23,6 +25,8 @@ _PLACEHOLDER = re.compile(r"(image|img|video|audio)(_context)?_token_(id|index)"
 _NOISE = re.compile(r"p|.*dropout.*|.*jitter_noise|layerdrop")
 _ATTRIBUTE = "_tensorkeel_inputs"
 PROBED = 4
+# A look at the weights costs about as much as a token of a small model.
+_TOKENS_PER_LOOK = 16
 
 
 class Rules:
@@ -63,6 +67,7 @@ class Rules:
             inner.register_forward_pre_hook(_before, with_kwargs=True)
             inner.register_forward_hook(_after, with_kwargs=True)
             inner.base_model.register_forward_pre_hook(_before_base, with_kwargs=True)
+        self.changes = Changes(inner, rescales=self.max_tokens < math.inf)
 
     def may_share(self, tokens: Sequence[int], start: int = 0) -> bool:
         """Whether keys can name what is computed now for ``tokens``, which follow ``start`` others."""
@@ -173,6 +178,8 @@ class Inputs:
         others = [name for name, value in call.items() if self._is_foreign(name, value)]
         if model is not self._rules.model or not self._rules.has_same_adapters():
             others.append("another model or adapter")
+        if doubt := _untraced_doubt(self, start, ids):
+            others.append(doubt)
         if start and not positions and self._rules.shifts_positions():
             others.append("the positions of another prompt's picture")
         if self._rules.counts_otherwise and bool(positions) != self._rules.takes_positions:
@@ -211,6 +218,11 @@ class Inputs:
             self._count = len(self._tokens)
         self._under_way = []
 
+    def _doubt(self, start: int, ids: Any) -> str | None:
+        if start == self._restored or start % _TOKENS_PER_LOOK == 0 or ids is None or ids.shape[-1] > 1:
+            self._rules.changes.look()
+        return self._rules.changes.doubt()
+
     def _begins_again(self, call: Mapping[str, Any], positions: list[Any], start: int) -> bool:
         """Some options of `generate` feed the whole prompt again, whatever the cache holds."""
         if positions:
@@ -241,6 +253,9 @@ class Inputs:
         if is_recording:
             cache.activate_past_recording()
         self._restored = 0
+
+
+_untraced_doubt = torch.compiler.disable(Inputs._doubt)
 
 
 def _before(model: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:

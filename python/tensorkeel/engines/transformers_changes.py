@@ -1,0 +1,116 @@
+"""Whether a transformers model still computes what its namespace stands for."""
+
+import inspect
+import logging
+import threading
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cache, partial
+from typing import Any
+
+import torch
+from torch.nn.modules import module as all_modules
+
+from tensorkeel.engines import identity
+from tensorkeel.engines.fingerprints import Watch, digest_of, hash_of
+
+# Their hooks and layers place, record or compile, or do what the parameters and the configuration tell.
+_LIBRARIES = frozenset({"accelerate", "peft", "tensorkeel", "torch", "transformers"})
+_FOLDERS_CODE = "transformers_modules"
+_LOOKING = threading.Lock()
+
+logger = logging.getLogger("tensorkeel")
+
+
+class Changes:
+    """Compares ``model`` with what it is now. If it ``rescales``, it sets its own rotary frequencies."""
+
+    def __init__(self, model: Any, rescales: bool) -> None:
+        self.count = 0
+        """How often its tensors were seen to have been written, even if with what they had."""
+        self._model = model
+        self._ignored = r"(?<!original_)inv_freq$" if rescales else None
+        self._watch = Watch(model, ignored=self._ignored)
+        self._digest, self._modules = self._digest_now(), modules_of(model)
+        self._has_same_tensors = self._has_same_modules = True
+        self._reported: str | None = None
+
+    def look(self, *, thorough: bool = False) -> None:
+        """Reads the model, for `doubt` and `count`."""
+        with _LOOKING:
+            if self._watch.has_changed(thorough=thorough):
+                self.count += 1
+                self._has_same_tensors = self._digest is not None and self._digest_now() == self._digest
+            self._has_same_modules = modules_of(self._model) == self._modules
+
+    def doubt(self) -> str | None:
+        """What the model has that no namespace names. Each new answer is logged."""
+        found = next(_foreign_hooks(self._model), None)
+        if not (self._has_same_tensors and self._has_same_modules):
+            found = "other weights or layers than when its Sessions was made"
+        if found and found != self._reported:
+            logger.warning("tensorkeel: this model does not use the shared cache while it has %s", found)
+        self._reported = found
+        return found
+
+    def _digest_now(self) -> str | None:
+        return digest_of(self._model, buffers=True, ignored=self._ignored)
+
+
+def modules_of(model: Any) -> str:
+    """The identity of each layer's class. For the caller's own, it covers the code and the attributes too."""
+    found: list[object] = []
+    for one in model.modules():
+        kind: Any = type(one)
+        if (package := _package(kind.__module__)) == _FOLDERS_CODE:
+            found.append(_source(inspect.getmodule(kind) or kind))
+        elif package not in _LIBRARIES:
+            found.append([kind.__module__, kind.__qualname__, _source(kind), _attributes(one)])
+        elif "_orig_mod" not in one._modules:  # `torch.compile` adds that.
+            found.append(kind.__name__)
+    return identity.digest(found)
+
+
+@cache
+def _source(code: Any) -> str:
+    with suppress(OSError, TypeError):
+        return identity.digest(inspect.getsource(code))
+    return ""
+
+
+def _attributes(module: Any) -> dict[str, object]:
+    return {
+        name: hash_of(value) if isinstance(value, torch.Tensor) else value
+        for name, value in vars(module).items()
+        if name not in ("training", "_output_capturing_hooks_installed")
+        if isinstance(value, int | float | torch.Tensor)
+    }
+
+
+def _foreign_hooks(model: Any) -> Iterator[str]:
+    """What a hook does may depend on anything in its process, so no name can stand for it."""
+    head = model.get_output_embeddings()  # It comes after all keys.
+    shared = [*all_modules._global_forward_pre_hooks.values(), *all_modules._global_forward_hooks.values()]
+    if not all(map(_is_known, shared)):
+        yield "a hook on all modules"
+    for name, one in model.named_modules():
+        hooks = [*one._forward_pre_hooks.values(), *one._forward_hooks.values(), vars(one).get("forward")]
+        if one is not head and not all(_is_known(hook, one) for hook in hooks):
+            yield f"a hook or a replaced forward on {name or 'the model'}"
+
+
+def _is_known(code: Any, module: Any = None) -> bool:
+    """A wrapper may have taken the `__module__` of what it wraps, so this goes by its globals."""
+    if code is None or getattr(code, "__func__", code) is getattr(type(module), "forward", None):
+        return True
+    if isinstance(code, partial):
+        is_known = _is_known(code.func, module)
+    else:
+        is_known = (
+            _package(getattr(code, "__globals__", {}).get("__name__", type(code).__module__)) in _LIBRARIES
+        )
+    return is_known and _is_known(getattr(code, "__wrapped__", None), module)
+
+
+def _package(module: str) -> str:
+    return module.partition(".")[0]
