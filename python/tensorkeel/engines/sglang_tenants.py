@@ -3,6 +3,9 @@
 Its threads call the backend for one operation at a time. A read's operation has the request's key.
 A write's gets the salt of the tree's node for which it is made. Where that does not tell the tenant, as with
 pictures, the write is left out once any request has named one: no erasure would reach it.
+
+Under ``write_back`` SGLang stores a page when it evicts it, which may be long after its tenant was erased.
+So a tenant's pages are stored as their request adds them to the tree, and never later.
 """
 
 from collections.abc import Callable
@@ -15,6 +18,8 @@ from tensorkeel.engines import tenants
 _DERIVED = "sglang-mm-"
 _salt: ContextVar[str | None] = ContextVar("salt", default=_DERIVED)
 _is_left_out: ContextVar[bool] = ContextVar("is_left_out", default=False)
+_in_use: ContextVar[object] = ContextVar("in_use", default=None)
+"""The node that is being backed up for a request of its tenant."""
 _has_tenants = False
 
 
@@ -32,6 +37,7 @@ def register() -> None:
             _around_node,
             HookType.AROUND,
         ),
+        ("mem_cache.unified_radix_cache.UnifiedRadixCache.insert", _after_insert, HookType.AFTER),
         (f"{plain}.StorageOperation.__init__", _after_operation, HookType.AFTER),
         (f"{plain}.HiCacheController._page_backup_or_log", _around_write, HookType.AROUND),
     ):
@@ -58,13 +64,31 @@ def _around_read(read: Callable[..., Any], controller: Any, operation: Any) -> A
 
 def _around_node(back_up: Callable[..., Any], cache: Any, node_id: Any) -> Any:
     _, salt = cache.tree_core.prefetch_anchor_info(node_id)
-    return _with(salt, False, lambda: back_up(cache, node_id))
+    is_late = cache.is_write_back and tenants.is_meant(salt) and _in_use.get() != node_id
+    return _with(salt, is_late, lambda: back_up(cache, node_id))
+
+
+def _after_insert(result: Any, cache: Any, params: Any) -> None:
+    if not (tenants.in_salt(params.key.cache_salt) and cache.enable_storage and cache.is_write_back):
+        return
+    tree, node, unsaved = cache.tree_core, result.last_device_node, []
+    while node is not None and not tree.is_root(node) and not tree.is_backuped(node):
+        unsaved.append(node)
+        node = tree.get_parent_node_id(node)
+    for node in reversed(unsaved if cache.buffer_pipeline is None else []):
+        before = _in_use.set(node)
+        try:
+            if not cache.backup_node_for_write_back(node):
+                break
+        finally:
+            _in_use.reset(before)
 
 
 def _after_operation(_: None, operation: Any, /, *__: Any, **___: Any) -> None:
     """This runs in the scheduler's own order, so all ranks leave out the same writes."""
     salt = _salt.get()
-    operation.tensorkeel_origin = salt, _has_tenants and (salt or "").startswith(_DERIVED)
+    is_unattributed = _has_tenants and (salt or "").startswith(_DERIVED)
+    operation.tensorkeel_origin = salt, _is_left_out.get() or is_unattributed
 
 
 def _around_write(write: Callable[..., Any], controller: Any, operation: Any) -> Any:

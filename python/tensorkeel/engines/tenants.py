@@ -5,6 +5,7 @@ import re
 from functools import cache
 
 _SALT = re.compile(r"tenant:([A-Za-z0-9._-]{1,64})(:|\Z)")
+_MEANT = re.compile(r"\s*tenant\s*:", re.IGNORECASE)
 _MAX_WARNINGS = 64
 
 
@@ -15,8 +16,8 @@ def in_salt(salt: str | None) -> str | None:
 
 
 def is_meant(salt: str | None) -> bool:
-    """Whether it sets out to name a tenant."""
-    return (salt or "").startswith("tenant:")
+    """Whether it sets out to name a tenant, even if with capitals or spaces."""
+    return bool(_MEANT.match(salt or ""))
 
 
 def is_malformed(salt: str | None) -> bool:
@@ -41,6 +42,6 @@ def without_tenant(namespace: str) -> str:
 def _warn(_: int) -> None:
     """It does not show the salt, which may be a secret."""
     logging.getLogger("tensorkeel").warning(
-        "tensorkeel: a request does not use the shared cache, because its cache_salt begins with 'tenant:' "
-        "and names none. A name has 1 to 64 ASCII letters, digits, dots, hyphens and underscores."
+        "tensorkeel: a request does not use the shared cache, because its cache_salt resembles 'tenant:NAME' "
+        "and is not exactly that. A name has 1 to 64 ASCII letters, digits, dots, hyphens and underscores."
     )
