@@ -17,11 +17,12 @@ from harness.process import TIMEOUT_S, running, until
 from harness.sglang_server import Sglang
 from safetensors.torch import load_file
 from sglang.srt.mem_cache.hicache_storage import PoolName
-from sglang.srt.runtime_context import get_context
+from sglang.srt.runtime_context import get_context, get_model
 from support import cluster_of, prompt
 from tensorkeel.engines import sglang
 from tensorkeel.engines.sglang import TensorkeelStorage
 from test_sglang import stored_keys
+from transformers import AutoConfig
 
 ADMIN_KEY = "the-key-of-this-test"
 STORAGE = "/hicache/storage-backend"
@@ -127,6 +128,10 @@ def namespace(weights=None, *, dtype="float32", stage=(0, 1), meanwhile=lambda: 
         closing(TensorkeelStorage(config)) as storage,
     ):
         sglang.sglang_plugin._before_load()
+        model_config = SimpleNamespace(hf_config=AutoConfig.from_pretrained(get_model().model_path))
+        sglang.sglang_plugin._before_build(
+            SimpleNamespace(enable_hierarchical_cache=True, model_config=model_config)
+        )
         meanwhile()
         storage.register_mem_pool_host(pool)
         return storage._namespace_in_use()
@@ -222,6 +227,8 @@ def test_hooks_and_experts_from_elsewhere_must_be_named(setting):
         {"enable_dsa_cache_layer_split": True},
         {"enable_kv_cache_sharding": True},
         {"speculative_draft_kv_cache_dtype": "fp8_e5m2"},
+        {"enable_quant_communications": True},
+        {"enable_mis": True},
     ],
     ids=str,
 )
@@ -229,9 +236,30 @@ def test_a_setting_that_decides_the_pages_is_in_the_namespace(setting):
     assert namespace(**setting) == namespace(**setting) != namespace()
 
 
+def test_engines_that_differ_only_in_how_they_serve_have_one_namespace(monkeypatch):
+    plain = namespace()
+    for name in ("SGLANG_HOST_IP", "SGLANG_LOG_MS", "SGLANG_ROUTER_PORT_80_TCP_ADDR"):
+        monkeypatch.setenv(name, "1")
+
+    assert (
+        namespace(port=1, random_seed=2, mem_fraction_static=0.3, api_key="4", chunked_prefill_size=64)
+        == plain
+    )
+
+
+def test_a_name_for_the_weights_does_not_stand_for_the_configuration(tmp_path):
+    config = AutoConfig.from_pretrained(shutil.copytree(TINY, tmp_path, dirs_exist_ok=True))
+    assert namespace("one", model_path=str(tmp_path)) == namespace("one")
+
+    config.rope_parameters["rope_theta"] *= 2
+    config.save_pretrained(tmp_path)
+
+    assert namespace("one", model_path=str(tmp_path)) not in (namespace("one"), None)
+
+
 def test_an_ordinary_engine_keeps_the_namespace_of_its_stored_cache():
-    """It changes only with the version of SGLang."""
-    assert namespace("one") == "sglang/one/float32/b32/r0.0.0/66d8b716a16939e44448708604db9516"
+    """It changes only with the version of SGLang or transformers."""
+    assert namespace("one") == "sglang/one/float32/b32/r0.0.0/45ac33481e31f916047acd9ecfe4f53d"
 
 
 def test_a_middle_stage_is_known_by_its_layers(monkeypatch):
@@ -245,7 +273,12 @@ def test_a_middle_stage_is_known_by_its_layers(monkeypatch):
 
 @pytest.mark.parametrize(
     ("name", "value"),
-    [("SGLANG_AITER_KV_CACHE_LAYOUT", "vectorized_5d"), ("SGLANG_FP8_IGNORED_LAYERS", "q_proj")],
+    [
+        ("SGLANG_AITER_KV_CACHE_LAYOUT", "vectorized_5d"),
+        ("SGLANG_FP8_IGNORED_LAYERS", "q_proj"),
+        ("SGLANG_EXTERNAL_MODEL_PACKAGE", "mine"),
+        ("SGLANG_OF_A_LATER_RELEASE", "1"),
+    ],
 )
 def test_a_variable_that_decides_the_pages_is_in_the_namespace(monkeypatch, name, value):
     plain = namespace()

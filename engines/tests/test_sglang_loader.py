@@ -2,6 +2,8 @@
 
 import json
 import shutil
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -13,7 +15,9 @@ from sglang.srt.configs.load_config import LoadConfig
 from sglang.srt.model_loader import loader as loaders
 from support import cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
+from tensorkeel.engines.sglang_filling import filling
 from tensorkeel.engines.sglang_loader import weights_of
+from transformers import AutoConfig, AutoModelForCausalLM
 
 
 @pytest.fixture(scope="module")
@@ -70,3 +74,49 @@ def test_a_model_that_is_not_in_safetensors_is_refused(published, tmp_path):
 
     with pytest.raises(ValueError, match="tensorkeel cannot load"):
         loaded(published())
+
+
+def test_an_engine_starts_with_stacked_experts_and_switches_to_others(cluster):
+    sizes = {"hidden_size": 128, "head_dim": 64, "moe_intermediate_size": 128, "vocab_size": 49152}
+    counts = {"num_hidden_layers": 2, "num_attention_heads": 4, "num_experts": 4, "num_experts_per_tok": 2}
+    config = AutoConfig.for_model("qwen3_moe", initializer_range=0.1, **sizes, **counts)
+    config.architectures = ["Qwen3MoeForCausalLM"]
+    files = {file.name: file.read_bytes() for file in TINY.glob("tokenizer*")}
+    files["config.json"] = config.to_json_string().encode()
+    client, tokens, expected = cluster.connect(0), prompt("experts", 100), []
+    for step in range(2):
+        torch.manual_seed(step)
+        model = AutoModelForCausalLM.from_config(config)
+        client.publish("experts", str(step), model.state_dict() | files, timeout=120)
+        expected += model.generate(torch.tensor([tokens]), max_new_tokens=4, do_sample=False)[
+            :, 100:
+        ].tolist()
+
+    with running(
+        Sglang(checkout(client, "experts", "0"), cluster.socket(0), flags=["--admin-api-key", "key"])
+    ) as (engine,):
+        assert engine.generate(tokens, 4)[0] == expected[0]
+        body = {"model_path": str(checkout(client, "experts", "1"))}
+        engine.open("/update_weights_from_disk", body, {"Authorization": "Bearer key"}).close()
+        assert engine.generate(tokens, 4)[0] == expected[1]
+
+
+@pytest.mark.parametrize("left_out", [None, "expert", "bias"])
+def test_a_later_load_must_fill_all_that_the_first_did_even_if_with_the_same_values(left_out):
+    model = torch.nn.Sequential(layer := torch.nn.Linear(4, 4))
+    layer.w13_weight, layer.unused = (torch.nn.Parameter(torch.zeros(3, 4, 4)) for _ in range(2))
+    config = SimpleNamespace(model_path="folder", is_generation=False)
+
+    def load(left_out):
+        with filling(model, config, 1):
+            for tensor in (layer.weight, layer.w13_weight[:2]):
+                tensor.data.fill_(2)
+            for name, tensor in (("expert", layer.w13_weight[2]), ("bias", layer.bias)):
+                if name != left_out:
+                    tensor.data.fill_(2)
+
+    load(None)
+    with pytest.raises(ValueError, match="tensorkeel cannot load") if left_out else nullcontext():
+        load(left_out)
+
+    assert all((tensor == 2).all() for tensor in (layer.weight, layer.bias, layer.w13_weight))

@@ -4,6 +4,7 @@ import base64
 import pickle
 import re
 from types import SimpleNamespace
+from urllib.error import HTTPError
 
 import pytest
 from harness.models import TINY, TINY_RETRAINED
@@ -25,11 +26,16 @@ def site():
             client.publish("policy", version, folder, timeout=120)
         old, new = (checkout(client, "policy", version) for version in "12")
         engines = (
-            Sglang(old, cluster.socket(0), flags=["--enable-metrics", "--admin-api-key", ADMIN_KEY]),
+            Sglang(
+                old,
+                cluster.socket(0),
+                flags=["--enable-metrics", "--admin-api-key", ADMIN_KEY],
+                module="sglang_meddling",
+            ),
             Sglang(new, cluster.socket(1)),
         )
         with running(*engines) as (updated, fresh):
-            yield SimpleNamespace(updated=updated, fresh=fresh, old=old, new=new)
+            yield SimpleNamespace(client=client, updated=updated, fresh=fresh, old=old, new=new)
 
 
 def flush(engine):
@@ -93,3 +99,59 @@ def test_other_tensors_end_the_sharing_until_they_are_as_they_were(site):
         send(site.updated, "POST", "/end_weight_update", {})
 
         assert_sharing(site, sign == 1)
+
+
+@pytest.mark.parametrize("pauses", [False, True])
+def test_a_switch_beside_a_request_leaves_no_page_of_the_old_weights(site, pauses):
+    tokens, sampling = prompt(None), {"temperature": 0, "max_new_tokens": 50, "ignore_eos": True}
+    for folder in (site.old, site.new):
+        body = {"input_ids": tokens, "sampling_params": sampling, "stream": True}
+        with site.updated.open("/generate", body) as under_way:
+            under_way.readline()
+            if pauses:
+                send(site.updated, "POST", "/pause_generation", {"mode": "retract"})
+            try:
+                switch(site.updated, folder)
+            finally:
+                send(site.updated, "POST", "/continue_generation", {"torch_empty_cache": False})
+            under_way.read()
+
+    assert site.updated.generate(tokens)[0] == site.fresh.generate(tokens, cache_salt="cold")[0]
+    assert_sharing(site, True)
+
+
+def test_an_engine_serves_and_shares_on_after_a_switch_that_cannot_be_made(site):
+    tensors = load_file(TINY / "model.safetensors")
+    files = {"config.json": (TINY / "config.json").read_bytes()}
+    del tensors["model.layers.1.self_attn.k_proj.weight"]
+    for version, source in (("partial", tensors | files), ("served", TINY_RETRAINED), ("next", TINY)):
+        site.client.publish("failing", version, source, timeout=120)
+    partial, served, following = (
+        checkout(site.client, "failing", it) for it in ("partial", "served", "next")
+    )
+    switch(site.updated, site.new)
+
+    with pytest.raises(HTTPError) as refusal:
+        switch(site.updated, partial)
+    assert "layers.1.self_attn.qkv_proj.weight" in refusal.value.read().decode()
+    assert_sharing(site, True)
+
+    switch(site.updated, served)
+    for version in ("served", "next"):
+        site.client.delete_version("failing", version)
+    with pytest.raises(HTTPError):
+        switch(site.updated, following)
+    assert site.updated.generate(tokens := prompt(None))[0] == site.fresh.generate(tokens)[0]
+
+
+def test_a_change_that_nobody_announces_reaches_no_other_engine(site):
+    tokens, negation = prompt(None), {"name": "model.layers.0.input_layernorm.weight"}
+    switch(site.updated, site.new)
+
+    send(site.updated, "POST", "/get_weights_by_name", negation)
+    site.updated.generate(tokens, tokens=4)
+    flush(site.updated)
+
+    assert site.fresh.generate(tokens, tokens=4)[1] == 0
+    switch(site.updated, site.new)
+    assert_sharing(site, True)

@@ -26,7 +26,7 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransferResult,
     l3_page_span,
 )
-from sglang.srt.runtime_context import get_exec, get_lora, get_mm, get_model, get_observability
+from sglang.srt.runtime_context import get_exec, get_lora, get_model, get_observability
 
 import tensorkeel as tk
 from tensorkeel.engines import (
@@ -74,6 +74,7 @@ class TensorkeelStorage(HiCacheStorage):
 
     def register_mem_pool_host(self, pool: Any) -> None:
         super().register_mem_pool_host(pool)
+        sglang_plugin.process.has_backend = True
         self._join_ranks(pool)
         # With `interface_v1`, bytes go between SGLang's pool and the node in one copy. It is SGLang's own
         # switch, and so off unless given. Set it, with a `page_first` layout (docs/sglang.md). No gain was
@@ -155,6 +156,8 @@ class TensorkeelStorage(HiCacheStorage):
         return results
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
+        if updates := sglang_plugin.process.updates:
+            updates.look()
         wanted, timeout = self._keys(keys), self._layer.timeout
 
         def count(cache: tk.Cache) -> int:
@@ -194,6 +197,7 @@ class TensorkeelStorage(HiCacheStorage):
         """Other engines may rely on these blocks, so this one stops using them instead."""
         sglang_plugin.process.has_left = True
         self.close()
+        sglang_plugin.process.show_sharing()
         logger.warning("tensorkeel: this engine no longer uses the shared cache")
 
     def close(self) -> None:
@@ -238,6 +242,8 @@ class TensorkeelStorage(HiCacheStorage):
                 left, self._namespace, self._weights = self._namespace, self._namespace_of(weights), weights
                 if left and left != self._namespace:
                     self._layer.leave(left)
+                sglang_plugin.process.is_unnamed = not self._namespace
+                sglang_plugin.process.show_sharing()
                 if self._namespace:
                     logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
                 else:
@@ -361,7 +367,11 @@ def _namespace(
     config: Any, pool: Any, weights: str | None, parts: int, part: ranks.Part, **variations: object
 ) -> str | None:
     """`None` if the engine may have other weights than any that could be named."""
-    model, lora, media = get_model(), get_lora(), get_mm()
+    model, lora = get_model(), get_lora()
+    if not sglang_plugin.process.configuration:
+        raise ValueError(
+            "tensorkeel cannot tell what this model computes: its plugin for SGLang has not run."
+        )
     if not weights and (
         model.load_format not in _FORMATS_FROM_THE_FOLDER
         or model.weight_cache_mode == "client"
@@ -371,8 +381,7 @@ def _namespace(
             "tensorkeel cannot tell which weights these are: they come from no local file. "
             'Name them with the option "weights".'
         )
-    hooks, experts, features = get_observability().forward_hooks, get_exec().moe, get_exec().features
-    if not weights and (hooks or experts.kt_weight_path):
+    if not weights and (get_observability().forward_hooks or get_exec().moe.kt_weight_path):
         raise ValueError(
             "tensorkeel cannot tell what this model computes with --forward-hooks or --kt-weight-path. "
             'Name the weights, together with those, by the option "weights".'
@@ -391,27 +400,9 @@ def _namespace(
         rank = part.namespace.rpartition("/")[2]
     layout = {
         "sglang": version("sglang"),
-        "model": [model.dtype, model.quantization, model.json_model_override_args, model.context_length],
-        "config": [settings, model.model_config_parser, model.is_embedding, model.quantize_and_serve],
-        "hooks": hooks or None,
-        "experts": experts.kt_weight_path
-        and [experts.kt_method, experts.kt_num_gpu_experts, experts.kt_max_deferred_experts_per_token],
-        "approximations": [
-            features.enable_encoder_swa_bounded_replay,
-            features.enable_decoder_swa_bounded_replay,
-            get_exec().mamba.enable_int8_mamba_checkpoint,
-            get_exec().dllm.dllm_algorithm,
-        ],
+        "config": settings,
         # A folder may hold several saves, and the format chooses among them.
-        "loader": [
-            model.load_format,
-            model.model_loader_extra_config,
-            model.model_impl,
-            model.modelopt_quant,
-        ],
-        "loops": [model.training_free_loop, model.inkling2_loop_num_passes, model.inkling2_loop_share_cache],
-        "media": [media.mm_process_config, media.image_processor_backend, media.enable_token_space_processor],
-        "interpolation": get_exec().kernel.enable_precise_embedding_interpolation,
+        "loader": model.load_format,
         "cache": [model.kv_cache_dtype, scales],
         "pool": [type(pool).__name__, pool.layout, pool.storage_format_tag, pool.size_per_token, parts],
         "parallel": [config.tp_size, config.pp_size, config.attn_cp_size, config.dcp_size],
@@ -426,6 +417,6 @@ def _namespace(
         dtype=_dtype(config),
         block_tokens=pool.page_size,
         rank=f"{rank}.{config.pp_rank}.{config.attn_cp_rank}",
-        layout=layout | variations,
+        layout=layout | variations | sglang_plugin.process.configuration,
         model=str(model.model_path),
     )

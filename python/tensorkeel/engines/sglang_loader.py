@@ -1,29 +1,84 @@
 """Gives SGLang's default loader the node's tensors, where the model's folder is a checkout."""
 
 import os
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import torch
+from sglang.srt.distributed.communication_op import control_request_all_gather_object
 from sglang.srt.model_loader.weight_utils import maybe_add_mtp_safetensors
+from transformers.conversion_mapping import get_checkpoint_conversion_mapping
 
 import tensorkeel as tk
 from tensorkeel.engines.checkout import mirror, open_weights
 from tensorkeel.engines.provenance import noting
 from tensorkeel.engines.tensors import private_tensors
 
+Tensors = Iterator[tuple[str, torch.Tensor]]
 
-def weights_of(loader: Any, source: Any) -> Iterator[tuple[str, torch.Tensor]]:
-    """What ``loader`` would read from the folder that was published."""
-    tensors, draft = _tensors(loader, source), loader.load_config.draft_model_idx
-    if draft is None:
-        yield from ((source.prefix + name, tensor) for name, tensor in tensors)
-    else:
-        yield from loader._filter_mtp_weights(tensors, source.prefix, draft)
+_STACKING = [("MergeModulelist", 0), ("Concatenate", 1)]
 
 
-def _tensors(loader: Any, source: Any) -> Iterator[tuple[str, torch.Tensor]]:
+def weights_of(loader: Any, source: Any) -> Tensors:
+    """What ``loader`` would read from the folder that was published.
+
+    All that needs the node is done before it returns. After a later failure SGLang takes its model for half
+    written, and ends unless it can load the earlier version again.
+    """
+    tensors = noting(source.model_or_path, _emptying(_tensors(loader, source)))
+    if (draft := loader.load_config.draft_model_idx) is None:
+        return ((source.prefix + name, tensor) for name, tensor in tensors)
+    return cast(Tensors, loader._filter_mtp_weights(tensors, source.prefix, draft))
+
+
+def on_all_ranks(opened: Callable[[], Tensors]) -> Tensors:
+    """Fails on every rank if it fails on one, which would keep old weights beside the others' new ones."""
+    try:
+        tensors = opened()
+    except Exception as error:
+        control_request_all_gather_object(repr(error))
+        raise
+    if failure := next(filter(None, control_request_all_gather_object(None)), None):
+        raise ValueError(f"another rank cannot open these weights: {failure}")
+    return tensors
+
+
+def unstacked(tensors: Tensors, config: Any) -> Tensors:
+    """A ``state_dict`` stacks a layer's experts. SGLang knows them as ``save_pretrained`` parts them."""
+    for name, tensor in tensors:
+        if not (_is_plain_stack(name, tensor, config) and (names := _saved_names(name, config))):
+            yield name, tensor
+            continue
+        for expert, whole in enumerate(tensor):
+            yield from zip(
+                (it.replace("*", str(expert)) for it in names), whole.chunk(len(names)), strict=True
+            )
+
+
+def _is_plain_stack(name: str, tensor: torch.Tensor, config: Any) -> bool:
+    """Some releases have stacks that are quantized or transposed, and their models know those."""
+    if config is None or ".experts." not in name or tensor.dim() != 3 or tensor.itemsize == 1:
+        return False
+    return bool(tensor.shape[1 if name.endswith("down_proj") else 2] == config.hidden_size)
+
+
+def _saved_names(name: str, config: Any) -> list[str]:
+    """With a star for the expert. There are none if saving does more than to divide it along its rows."""
+    for rule in get_checkpoint_conversion_mapping(config.hf_config.model_type) or ():
+        steps = [(type(it).__name__, getattr(it, "dim", None)) for it in getattr(rule, "operations", ())]
+        if steps in (_STACKING[:1], _STACKING) and name.endswith(stack := rule.target_patterns[0]):
+            return [name.removesuffix(stack) + part for part in rule.source_patterns]
+    return []
+
+
+def _emptying(tensors: deque[tuple[str, torch.Tensor]]) -> Tensors:
+    while tensors:
+        yield tensors.popleft()
+
+
+def _tensors(loader: Any, source: Any) -> deque[tuple[str, torch.Tensor]]:
     folder = Path(source.model_or_path)
     with open_weights(tk.connect(lightly=True), folder) as weights:
         with mirror(folder, weights) as scratch:
@@ -32,7 +87,7 @@ def _tensors(loader: Any, source: Any) -> Iterator[tuple[str, torch.Tensor]]:
             except RuntimeError as error:
                 why = str(error).replace(scratch, str(folder))
                 raise ValueError(f"tensorkeel cannot load safetensors of {weights.version}: {why}") from None
-        yield from noting(folder, private_tensors(weights, shards))
+        return deque(private_tensors(weights, shards))
 
 
 def _files(loader: Any, source: Any, folder: str) -> list[str]:

@@ -4,7 +4,9 @@ SGLang loads this by itself.
 """
 
 import os
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -26,6 +28,21 @@ class Process:
     """The one with which it started."""
     updates: "Updates | None" = None
     """Follows its weights, once it has started with a hierarchical cache."""
+    configuration: dict[str, object] = field(default_factory=dict)
+    """The model's, and SGLang's settings, as they were in effect when the model was built."""
+    is_unnamed: bool = False
+    """Whether its files have changed, so that no namespace could be derived."""
+    has_backend: bool = False
+    has_read_checkout: bool = False
+    loading: Any = None
+    """The `ModelConfig` of the model that is being loaded."""
+    is_switching: bool = False
+    """Whether all ranks are about to open the model's next weights."""
+
+    def show_sharing(self) -> None:
+        """Brings the gauge up to date."""
+        if self.updates:
+            self.updates.show()
 
 
 process = Process()
@@ -38,11 +55,13 @@ def register() -> None:
     managers = "sglang.srt.managers"
     updater = f"{managers}.scheduler_components.weight_updater.SchedulerWeightUpdaterManager"
     HookRegistry.register(f"{managers}.scheduler.Scheduler.__init__", _before_load, HookType.BEFORE)
+    HookRegistry.register(f"{managers}.scheduler.Scheduler.init_model_worker", _before_build, HookType.BEFORE)
+    HookRegistry.register(f"{updater}.flush_cache_after_weight_update", _around_flush, HookType.AROUND)
     HookRegistry.register(f"{updater}._observe_weight_load", _before_update, HookType.BEFORE)
     HookRegistry.register(f"{managers}.scheduler.Scheduler.__init__", _after_start, HookType.AFTER)
     HookRegistry.register(f"{managers}.scheduler.Scheduler.flush_cache", _after_flush, HookType.AFTER)
     runner = "sglang.srt.model_executor.model_runner_components.weight_updater.WeightUpdater"
-    HookRegistry.register(f"{runner}.update_weights_from_disk", _after_reload, HookType.AFTER)
+    HookRegistry.register(f"{runner}.update_weights_from_disk", _around_reload, HookType.AROUND)
     for request in (
         f"{updater}.update_weights_from_disk",
         f"{updater}.end_weight_update",
@@ -51,9 +70,16 @@ def register() -> None:
         f"{managers}.scheduler.Scheduler.handle_update_weight_version",
     ):
         HookRegistry.register(request, _after_update, HookType.AFTER)
+    HookRegistry.register(f"{updater}.release_memory_occupation", _around_release, HookType.AROUND)
+    controller = f"{managers}.cache_controller"
+    HookRegistry.register(f"{controller}.StorageOperation.__init__", _after_operation, HookType.AFTER)
+    HookRegistry.register(
+        f"{controller}.HiCacheController._page_backup_or_log", _before_write, HookType.BEFORE
+    )
     loader = "sglang.srt.model_loader.loader.DefaultModelLoader"
     HookRegistry.register(f"{loader}._get_weights_iterator", _around_reading, HookType.AROUND)
-    HookRegistry.register(f"{loader}.load_model", _after_load, HookType.AFTER)
+    HookRegistry.register(f"{loader}.load_model", _around_load, HookType.AROUND)
+    HookRegistry.register(f"{loader}.load_weights_only", _around_filling, HookType.AROUND)
     sglang_tenants.register()
 
 
@@ -92,19 +118,65 @@ def _before_load(*_: Any, **__: Any) -> None:
         process.stamps[adapter.lora_path] = identity.stamp(adapter.lora_path, config="adapter_config.json")
 
 
+def _before_build(scheduler: Any) -> None:
+    """Models write into their configuration, and some write what differs from rank to rank."""
+    if scheduler.enable_hierarchical_cache:
+        from sglang.srt.runtime_context import get_model
+
+        from tensorkeel.engines.sglang_settings import in_effect
+
+        process.configuration = {
+            "model": identity.model_settings(scheduler.model_config.hf_config.to_dict()),
+            "files": identity.settings_at(get_model().model_path, get_model().revision),
+        } | in_effect()
+
+
+def _is_checkout(path: str) -> bool:
+    return os.path.exists(os.path.join(path, identity.CHECKOUT_MARKER))
+
+
 def _around_reading(read: Callable[..., Any], loader: Any, source: Any, **options: Any) -> Any:
-    if not os.path.exists(os.path.join(source.model_or_path, identity.CHECKOUT_MARKER)):
-        return read(loader, source, **options)
-    from tensorkeel.engines.sglang_loader import weights_of
+    from tensorkeel.engines import sglang_loader
 
-    return weights_of(loader, source)
+    def opened() -> Any:
+        if not _is_checkout(source.model_or_path):
+            return read(loader, source, **options)
+        return sglang_loader.weights_of(loader, source)
+
+    is_switching, process.is_switching = process.is_switching, False
+    tensors = sglang_loader.on_all_ranks(opened) if is_switching else opened()
+    process.has_read_checkout |= _is_checkout(source.model_or_path)
+    return sglang_loader.unstacked(tensors, source.model_config)
 
 
-def _after_load(model: Any, /, *_: Any, **__: Any) -> Any:
+@contextmanager
+def _loading(config: Any) -> Iterator[None]:
     from tensorkeel.engines.tensors import detach_kept
 
-    detach_kept()
-    return model
+    outer, process.loading = process.loading, config
+    try:
+        yield
+    finally:
+        process.loading, process.is_switching = outer, False
+        detach_kept()
+
+
+def _around_load(load: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+    with _loading(options.get("model_config")):
+        return load(*arguments, **options)
+
+
+def _around_filling(load: Callable[..., Any], model: Any, *arguments: Any, **options: Any) -> Any:
+    config, is_whole = process.loading, options.get("validate_complete", True)
+    # A draft borrows parameters from its model, and decides no token.
+    if not (config and is_whole and _is_checkout(config.model_path)) or config.is_draft_model:
+        return load(model, *arguments, **options)
+    from sglang.srt.runtime_context import get_parallel
+
+    from tensorkeel.engines.sglang_filling import filling
+
+    with filling(model, config, get_parallel().pp_size):
+        return load(model, *arguments, **options)
 
 
 def _after_start(_: None, scheduler: Any, /, *__: Any, **___: Any) -> None:
@@ -114,17 +186,54 @@ def _after_start(_: None, scheduler: Any, /, *__: Any, **___: Any) -> None:
         process.updates = Updates(scheduler)
 
 
-def _before_update(*_: Any, **__: Any) -> None:
+def _before_update(_: Any, source: str) -> None:
+    process.is_switching = source == "disk"
     if process.updates:
         process.updates.begin()
     else:
         process.has_left = True
 
 
-def _after_reload(answer: tuple[bool, str], updater: Any, /, *_: Any, **__: Any) -> tuple[bool, str]:
+def _around_reload(reload: Callable[..., Any], updater: Any, *arguments: Any, **options: Any) -> Any:
+    with _loading(updater.model_config):
+        answer = reload(updater, *arguments, **options)
     if answer[0] and process.updates:
         process.updates.note_loaded(updater.get_model())
     return answer
+
+
+def _around_flush(flush: Callable[..., Any], manager: Any, request: Any, *outcome: Any) -> Any:
+    from sglang.srt.runtime_context import get_parallel
+
+    from tensorkeel.engines.sglang_settling import settled
+
+    # A pipeline's stages get the request one after the other, and cannot wait for their transfers together.
+    if (
+        not (request.flush_cache and (process.has_backend or process.has_read_checkout))
+        or get_parallel().pp_size > 1
+    ):
+        return flush(manager, request, *outcome)
+    with settled(manager.scheduler):
+        return flush(manager, request, *outcome)
+
+
+def _around_release(release: Callable[..., Any], *arguments: Any) -> Any:
+    if not process.updates:
+        return release(*arguments)
+    process.updates.look(time.monotonic())
+    process.updates.watch(False)
+    answer = release(*arguments)
+    process.updates.watch(True)
+    return answer
+
+
+def _after_operation(_: None, operation: Any, /, *__: Any, **___: Any) -> None:
+    operation.tensorkeel_made_at = time.monotonic()
+
+
+def _before_write(_: Any, operation: Any) -> None:
+    if process.updates and process.has_backend:
+        process.updates.look(operation.tensorkeel_made_at)
 
 
 def _after_update(answer: Any, /, *_: Any, **__: Any) -> Any:

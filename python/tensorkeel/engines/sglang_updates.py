@@ -8,6 +8,8 @@ process group before it computes again, and all look there before they load or s
 """
 
 import logging
+import threading
+import time
 from typing import Any
 
 import torch
@@ -15,15 +17,20 @@ from sglang.srt.constants import GPU_MEMORY_TYPE_WEIGHTS
 from sglang.srt.distributed.communication_op import control_request_all_gather_object
 from sglang.srt.runtime_context import get_context, get_model, get_observability, get_parallel
 
+from tensorkeel.engines import sglang_plugin
+from tensorkeel.engines.fingerprints import Watch
 from tensorkeel.engines.provenance import FIRST, Provenance
 
+_UNKNOWN = "tensorkeel: the weights are unknown, so this engine does not use the shared cache"
 _WITHDRAWALS = "tensorkeel/withdrawals"
+# After a look at the weights, none begins for so many times as long as it took.
+_REST_PER_LOOK, _LONGEST_REST_S = 9, 1.0
 
 logger = logging.getLogger("tensorkeel")
 
 
 class Updates:
-    """Make it once ``scheduler`` has loaded its weights. Only `shared` may be read by other threads."""
+    """Make it once ``scheduler`` has loaded its weights. Any thread may use `shared`, `look` and `show`."""
 
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
@@ -32,10 +39,16 @@ class Updates:
         self._shared: str | None = FIRST
         self._flushed_at: int | None = None
         """The count of forward passes at the latest flush since the sharing ended."""
+        self._left_at: tuple[str | None, int] | None = None
+        """What was shared when the update under way began, and the count of forward passes then."""
         self._overrides = overrides()
         self._store = torch.distributed.group.WORLD.get_group_store()
         self._withdrawals = 0
         """How many there had been when the ranks last compared their weights."""
+        self._looking = threading.Lock()
+        self._watch: Watch | None = Watch(self._model())
+        """`None` while the weights are being changed, or may have no memory."""
+        self._looked_at = self._rests_until = 0.0
         self._gauge = None
         if get_observability().enable_metrics:
             # Only now, since it reads on its import where SGLang gathers the metrics of its processes.
@@ -43,7 +56,7 @@ class Updates:
 
             text = "1 if the engine's weights let it use the shared cache, and 0 if they are unknown."
             self._gauge = Gauge("sglang:tensorkeel_sharing", text, multiprocess_mode="livemin")
-            self._gauge.set(1)
+            self.show()
 
     @property
     def shared(self) -> str | None:
@@ -52,8 +65,43 @@ class Updates:
         is_undisturbed = self._withdrawals == self._store.add(_WITHDRAWALS, 0)
         return self._shared if is_undisturbed and overrides() == self._overrides else None
 
+    def show(self) -> None:
+        """Sets the gauge."""
+        if self._gauge:
+            process = sglang_plugin.process
+            self._gauge.set(bool(self._shared) and not process.has_left and not process.is_unnamed)
+
+    def look(self, since: float | None = None) -> None:
+        """Ends the sharing if the weights have changed unannounced.
+
+        Pages that were computed by the time ``since`` need a look that began later. Others take the last.
+        """
+        if since is None and time.monotonic() < self._rests_until:
+            return
+        if since is not None and since < self._looked_at:
+            return
+        time.sleep(max(0.0, self._rests_until - time.monotonic()))
+        with self._looking:
+            if not (self._watch and (shared := self._shared)):
+                return
+            start = time.monotonic()
+            if self._watch.has_changed() and self._current() != shared:
+                self._withdraw()
+                self._share(None)
+                logger.warning(_UNKNOWN)
+            end = time.monotonic()
+            self._looked_at = start
+            self._rests_until = end + min(_REST_PER_LOOK * (end - start), _LONGEST_REST_S)
+
+    def watch(self, is_on: bool) -> None:
+        """Lets `look` read the weights, or waits for the look under way and allows no more."""
+        with self._looking:
+            self._watch = Watch(self._model()) if is_on and not self._is_offloaded() else None
+
     def begin(self) -> None:
         """The weights are about to change."""
+        self.watch(False)
+        self._left_at = self._shared, self._scheduler.forward_ct
         self._leave()
         self._withdraw()
         self._provenance.begin_update()
@@ -65,8 +113,10 @@ class Updates:
 
     def end(self) -> None:
         """Every rank calls this after a request that may have changed the weights, whatever became of it."""
-        own = self._current(), self._store.add(_WITHDRAWALS, 0)
-        answers, counts = zip(*control_request_all_gather_object(own), strict=True)
+        self.watch(True)
+        weights, left_at, self._left_at = self._current(), self._left_at, None
+        own = weights, self._store.add(_WITHDRAWALS, 0), left_at == (weights, self._scheduler.forward_ct)
+        answers, counts, are_untouched = zip(*control_request_all_gather_object(own), strict=True)
         # Ranks that get the request apart, as a pipeline's stages do, cannot vouch for each other.
         are_all = len(answers) == get_parallel().tp_size * get_parallel().pp_size
         agreed = answers[0] if are_all and len(set(answers)) == 1 else None
@@ -77,10 +127,9 @@ class Updates:
         self._agreed, self._overrides, self._withdrawals = agreed, overrides(), max(counts)
         if not agreed:
             self._withdraw()
-            logger.warning(
-                "tensorkeel: the weights are unknown, so this engine does not use the shared cache"
-            )
-        if self._flushed_at == self._scheduler.forward_ct:
+            logger.warning(_UNKNOWN)
+        # An update that was refused is followed by no flush, and needs none.
+        if all(are_untouched) or self._flushed_at == self._scheduler.forward_ct:
             self._share(agreed)
 
     def note_flush(self) -> None:
@@ -88,12 +137,15 @@ class Updates:
         self._flushed_at = self._scheduler.forward_ct
         if self._agreed and self._current() != self._agreed:
             self._withdraw()
+            logger.warning(_UNKNOWN)
         self._share(self._agreed)
 
     def _current(self) -> str | None:
-        # Parameters that are offloaded may have no memory. `end` follows once they are back.
-        is_offloaded = GPU_MEMORY_TYPE_WEIGHTS in self._scheduler.weight_updater.offload_tags
-        return None if is_offloaded else self._provenance.current(self._model())
+        return None if self._is_offloaded() else self._provenance.current(self._model())
+
+    def _is_offloaded(self) -> bool:
+        """Such parameters may have no memory. `end` follows once they are back."""
+        return GPU_MEMORY_TYPE_WEIGHTS in self._scheduler.weight_updater.offload_tags
 
     def _leave(self) -> None:
         self._share(None)
@@ -105,8 +157,7 @@ class Updates:
 
     def _share(self, weights: str | None) -> None:
         self._shared = weights
-        if self._gauge:
-            self._gauge.set(bool(weights))
+        self.show()
 
     def _model(self) -> Any:
         return self._scheduler.tp_worker.model_runner.model
