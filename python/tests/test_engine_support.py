@@ -3,6 +3,8 @@
 import hashlib
 import os
 import shutil
+import subprocess
+import sys
 import threading
 from contextlib import closing
 from pathlib import Path
@@ -99,6 +101,23 @@ def test_a_checkout_keeps_its_version_when_the_alias_moves(client: tk.Client, fo
     assert bytes(open_weights(client, new).shards["weights.bin"]) == b"other"
     assert identity.weights_at(old) != identity.weights_at(new)
     assert checkout(client, "checked-out", "1") == old
+
+
+def test_the_checkouts_of_deleted_versions_go_unless_a_process_uses_them(
+    shared_cluster: tk.LocalCluster, client: tk.Client, folder: Path
+) -> None:
+    made = []
+    for step in range(8):
+        client.publish("steps", str(step), folder)
+        arguments = [f"steps@{step}", "--socket", str(shared_cluster.socket(0))]
+        command = [sys.executable, "-c", "from tensorkeel.engines.checkout import main; main()", *arguments]
+        made.append(Path(subprocess.check_output(command, text=True).strip()))
+        if step == 0:
+            open_weights(client, made[0]).release()
+        if step != 2:
+            client.delete_version("steps", str(step))
+
+    assert [step for step, it in enumerate(made) if not it.exists()] == [1, 3]
 
 
 def test_a_checkout_is_as_open_as_any_new_folder(client: tk.Client, folder: Path) -> None:
@@ -292,6 +311,7 @@ def test_a_salt_that_fails_to_name_a_tenant_is_not_taken_for_none(caplog: pytest
     assert all(
         map(tenants.is_malformed, ["tenant:", "tenant:a b:hidden", "tenant:a\n", "tenant:" + "a" * 65])
     )
+    assert all(map(tenants.is_malformed, ["Tenant:a", "TENANT:a:hidden", " tenant:a", "tenant : a"]))
     assert "cache_salt" in caplog.text
     assert "hidden" not in caplog.text
 

@@ -22,6 +22,7 @@ from typing import Any
 
 import tensorkeel as tk
 from tensorkeel._types import StrPath
+from tensorkeel.engines import checkout_pruning
 from tensorkeel.engines.identity import CHECKOUT_MARKER, WEIGHT_SUFFIXES, cache_dir, digest
 
 # One shard of a large model, on a slow link.
@@ -37,6 +38,7 @@ def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
     """Returns the folder of a version, and has all of that version brought into this node's memory."""
     with client.weights(model, version, wait=False, timeout=SHARD_TIMEOUT_S) as weights:
         _warn_if_stale(model, weights)
+        is_stale = weights.stale
         files = {
             name: bytes(weights.shards[name])
             for name in weights.shards
@@ -52,6 +54,9 @@ def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
     folder = cache_dir() / "models" / digest(hashes)
     if not folder.exists():
         _write_whole(folder, files)
+        if not is_stale:
+            checkout_pruning.prune(client, model, folder.parent)
+    checkout_pruning.hold(model, folder)
     return folder
 
 
@@ -61,6 +66,7 @@ def open_weights(client: tk.Client, folder: StrPath) -> tk.Weights:
         marker = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())
     except FileNotFoundError:
         raise ValueError(f"{folder} is no checkout: pass what `tensorkeel-checkout MODEL` prints") from None
+    checkout_pruning.hold(marker["model"], Path(folder))
     weights = client.weights(marker["model"], marker["version"], wait=False, timeout=SHARD_TIMEOUT_S)
     if weights.digest != marker.get("digest"):
         weights.release()
