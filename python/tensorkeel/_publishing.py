@@ -40,6 +40,10 @@ def _describe(name: str, tensor: Any) -> NewTensor:
         raise TypeError(f"{name} is no dense tensor with plain data")
     else:
         flat = tensor.detach().cpu().resolve_conj().resolve_neg().contiguous().view(-1)
+        # FSDP frees a tensor by resizing its storage. `numpy` would forbid that for good, and a bare address
+        # would dangle in a publish that is asynchronous or has timed out.
+        if flat.data_ptr() == tensor.data_ptr() and flat.untyped_storage().resizable():
+            flat = flat.clone()
         # A tensor with one element or none counts as contiguous whatever its stride is.
         data = flat.as_strided(flat.shape, (1,)).view(sys.modules["torch"].uint8).numpy()
     if dtype == "float4_e2m1fn_x2" and shape:

@@ -83,7 +83,7 @@ class WeightsHandle:
         self.shards: Mapping[str, memoryview] = _Shards(native, timeout)
         """Read-only views by name, in the order in which they arrive. Looking one up waits for it."""
         self.tensors: Mapping[str, Tensor] = _Tensors(native, timeout)
-        """The tensors of all ``.safetensors`` shards. Looking one up waits until its shard is there."""
+        """The tensors of all ``.safetensors`` shards. A look-up waits for its shard, or raises `Miss`."""
 
     @property
     def version(self) -> str:
@@ -158,6 +158,9 @@ class _Tensors(Mapping[str, Tensor]):
         try:
             return Tensor(*self._native.tensor(name, self._timeout).wait())
         except Miss:
+            # The listing misses too if a shard will not come, and so only a whole model lacks a tensor.
+            if name in list(self):
+                raise
             raise KeyError(name) from None
 
     def __iter__(self) -> Iterator[str]:

@@ -5,13 +5,15 @@ import gc
 import json
 import os
 import struct
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import tensorkeel as tk
 import tensorkeel.aio
-from support import MIB, until
+from support import MIB, TIMEOUT_S, until
 
 ARRAYS: dict[str, Any] = {
     "embed.weight": np.arange(24, dtype=np.float32).reshape(2, 3, 4),
@@ -116,3 +118,46 @@ def test_some_shards_can_be_awaited_one_by_one(shared_cluster: tk.LocalCluster) 
                 await model.tensor("steps")
 
     asyncio.run(load())
+
+
+def test_a_trainer_can_free_what_it_has_published(client: tk.Client) -> None:
+    torch = pytest.importorskip("torch")
+    client.publish("freed", "1", {"w": (tensor := torch.ones(4))})
+
+    tensor.untyped_storage().resize_(0)
+
+    with client.weights("freed", "1") as model:
+        assert model.tensors["w"].numpy().tolist() == [1] * 4
+
+
+def test_a_tensor_whose_shard_will_not_come_is_missed_and_not_absent() -> None:
+    files = {
+        f"{at:02}.safetensors": safetensors({f"w{at}": ("U8", (MIB,), os.urandom(MIB))}) for at in range(16)
+    }
+    with tk.LocalCluster(hosts=2, memory="64MiB", link_rate="8MB", metadata_members=1) as cluster:
+        cluster.connect(0).publish("going", "1", files, timeout=TIMEOUT_S)
+        client = cluster.connect(cluster.add_host())
+        with client.weights("going", "1", wait=False, timeout=TIMEOUT_S) as model:
+            client.delete_version("going", "1", timeout=TIMEOUT_S)
+
+            with suppress(tk.Miss):  # On a busy machine it may have arrived.
+                assert "w15" in model.tensors
+
+
+def test_a_folder_is_published_without_what_only_has_the_name_of_weights(
+    client: tk.Client, tmp_path: Path
+) -> None:
+    pointer = f"version https://git-lfs.github.com/spec/v1\noid sha256:{'0' * 64}\nsize 1000\n"
+    (tmp_path / "original").mkdir()
+    (tmp_path / "original/model.safetensors").write_text(pointer)
+    (tmp_path / "._model.safetensors").write_bytes(b"\0\5\26\7".ljust(4096, b"\0"))
+    for _ in ("with no other weights", "with a pointer for the model's own"):
+        with pytest.raises(ValueError, match="not a safetensors file"):
+            client.publish("cloned", "1", tmp_path)
+        (tmp_path / "model.safetensors").write_text(pointer)
+    (tmp_path / "model.safetensors").write_bytes(FILES["model-2.safetensors"])
+
+    client.publish("cloned", "1", tmp_path)
+
+    with client.weights("cloned", "1") as model:
+        assert list(model.shards) == ["model.safetensors"]

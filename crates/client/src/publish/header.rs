@@ -5,7 +5,7 @@ use tensorkeel_core::{Error, Result};
 
 use super::source::Entry;
 
-const SUFFIX: &str = ".safetensors";
+pub(super) const SUFFIX: &str = ".safetensors";
 const LENGTH_BYTES: u64 = 8;
 /// The format's own limit.
 const MAX_HEADER_BYTES: u64 = 100_000_000;

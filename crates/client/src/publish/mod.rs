@@ -7,6 +7,7 @@
 mod header;
 mod patches;
 mod source;
+mod stand_ins;
 mod tensor;
 
 #[cfg(feature = "fuzzing")]

@@ -76,8 +76,10 @@ impl Source {
     /// A store that is busy is asked again for most of `timeout`, now and at each read.
     pub(super) async fn list(self, timeout: Duration) -> Result<Vec<Entry>> {
         match self {
-            Self::Path(path) => blocking(move || list_path(&path)).await,
-            Self::Url(url) => list_url(&url, timeout).await,
+            Self::Path(path) => {
+                super::stand_ins::left_out_of(blocking(move || list_path(&path)).await?).await
+            }
+            Self::Url(url) => super::stand_ins::left_out_of(list_url(&url, timeout).await?).await,
             Self::Buffers(buffers) => list_memory(Vec::new(), buffers),
             Self::Tensors(tensors, buffers) => list_memory(tensors, buffers),
         }
