@@ -14,6 +14,7 @@ from harness.process import TIMEOUT_S, running, until
 from harness.sglang_server import PAGE_TOKENS, Sglang
 from recording import calls
 from sglang.srt.mem_cache.hicache_storage import PoolName, PoolTransfer
+from sglang.srt.mem_cache.utils import get_storage_hash_str, storage_namespace_seed
 from support import altered, cluster_of, prompt
 from tensorkeel.engines import sglang
 
@@ -49,7 +50,9 @@ def compute_and_store(site, tokens):
             put.keys for put in calls(site.first, "put")[earlier:] if (b"/swa/" in put.keys[0]) == of_windows
         ]
 
-    until(lambda: puts(True) and puts(False))
+    # A prompt is stored in several writes, in their order.
+    last = get_storage_hash_str(tokens[:640], storage_namespace_seed(None, None), PAGE_TOKENS)[-1].encode()
+    until(lambda: all(any(keys[-1].startswith(last) for keys in puts(kind)) for kind in (True, False)))
     until(lambda: all(site.cache.prefix_len(keys[-1:]) for keys in puts(True) + puts(False)))
     return scores, puts(True), puts(False)
 
