@@ -134,6 +134,23 @@ def test_a_node_takes_the_charts_settings_and_the_alerts_are_loaded(
     assert "TensorkeelNodeDown" in [rule["alert"] for rule in rules["spec"]["groups"][0]["rules"]]
 
 
+def test_an_upgrade_waits_for_a_new_pod_and_finds_no_old_one_unready_for_its_neighbours(
+    kubernetes: Kubernetes,
+) -> None:
+    (node,) = kubernetes.pod("daemonsets/tensorkeel")["containers"]
+    startup = node["startupProbe"]
+
+    assert startup["httpGet"]["path"] == "/readyz"
+    assert startup["failureThreshold"] * startup["periodSeconds"] > 30 * 86400
+    assert node["readinessProbe"]["httpGet"]["path"] == "/healthz"
+
+
+def test_karpenter_must_evict_a_node_and_wait_for_it(kubernetes: Kubernetes) -> None:
+    tolerated = {it.get("key") for it in kubernetes.pod("daemonsets/tensorkeel")["tolerations"]}
+
+    assert tolerated == {"nvidia.com/gpu", "tensorkeel/drain", "ToBeDeletedByClusterAutoscaler"}
+
+
 def test_a_rack_comes_from_the_first_label_that_a_machine_has(kubernetes: Kubernetes) -> None:
     kubernetes.call("/api/v1/nodes", {"metadata": {"name": "gpu", "labels": {"zone": "a", "rack": "r12"}}})
     rack = [BINARY, "kubernetes", "rack", "gpu", *kubernetes.flags_of("machines"), "--labels"]

@@ -33,7 +33,8 @@ spec:
         {{- range .Values.tolerations }}
         - {{ toJson . }}
         {{- end }}
-        {{- range .Values.drainTaints }}
+        # Karpenter neither evicts nor awaits a pod that tolerates its taint, so the node would get no time to stop.
+        {{- range without .Values.drainTaints "karpenter.sh/disrupted" }}
         - {key: {{ quote . }}, operator: Exists}
         {{- end }}
       # Payloads move at the speed of the link, which an overlay network would cost.
@@ -68,7 +69,10 @@ spec:
             - {name: http, containerPort: 7421}
           resources: {{ toJson .Values.node.resources }}
           livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 8, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 8}
+          # An upgrade replaces every unready pod at once. So a pod waits for /readyz once, for as long as etcd may take,
+          # and from then on stays ready whatever befalls its neighbours.
+          startupProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 8, failureThreshold: 1000000}
+          readinessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 8}
           {{ include "confined" . }}
           volumeMounts:
             - {name: rack, mountPath: /rack, readOnly: true}
