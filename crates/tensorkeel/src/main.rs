@@ -7,6 +7,7 @@ mod log_queue;
 mod output;
 #[cfg(test)]
 mod settings_page;
+mod sigterm;
 mod size_classes;
 mod target;
 mod up_settings;
@@ -99,6 +100,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    sigterm::ends_the_process();
     let matches = examples::added_to(Cli::command()).get_matches();
     let Cli { command, json } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let output = Output::start(json);

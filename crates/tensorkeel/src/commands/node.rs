@@ -7,7 +7,7 @@ use anyhow::Context;
 use tensorkeel_node::NodeError;
 pub(crate) use tensorkeel_node::Settings as Args;
 
-use crate::{fringe, log_queue};
+use crate::{fringe, log_queue, sigterm};
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     let (config, program) = (args.resolve()?, std::env::current_exe());
@@ -15,6 +15,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match tensorkeel_node::run(config) {
         // Nothing in its memory may be served again: it has missed frees that nobody will repeat for it.
         Err(error @ NodeError::Removed) => {
+            sigterm::ends_the_process();
             eprintln!("{error}, and joins as a new member");
             Err(Command::new(program?).args(std::env::args_os().skip(1)).exec()).context(error)
         }
