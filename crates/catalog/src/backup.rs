@@ -18,6 +18,7 @@ use tensorkeel_core::{ClusterId, Digest, Member};
 use tensorkeel_stored::{Unreadable, catalog as stored, decode_known};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
+use crate::history::Signature;
 use crate::keys::{decode, decode_plain, encode};
 use crate::members::{DEFAULT_MAX_OWNERS, FORMAT, Founding, RESTORING};
 use crate::model_record::{decode_model, encode_model};
@@ -38,6 +39,8 @@ pub struct Backup {
     models: BTreeMap<ModelName, Model>,
     uploads: Vec<Upload>,
     placement_groups: Vec<PlacementGroup>,
+    /// The latest write before it. Earlier releases recorded none.
+    signature: Option<Signature>,
 }
 
 /// A cluster and its members.
@@ -132,6 +135,7 @@ impl Record for Backup {
             models,
             uploads,
             placement_groups,
+            signature,
         } = self;
         let mut tails = Vec::new();
         let head = stored::Backup {
@@ -145,12 +149,13 @@ impl Record for Backup {
         };
         while tails.pop_if(|tail| tail.is_empty()).is_some() {}
         let absent = absent.iter().map(Member::write).collect();
-        (head, stored::BackupTail { tails, max_owners: *max_owners, absent })
+        let (revision, writer) = signature.map(|it| (it.revision, it.writer)).unzip();
+        (head, stored::BackupTail { tails, max_owners: *max_owners, absent, revision, writer })
     }
 
     fn load(
         head: Self::Head,
-        stored::BackupTail { tails, max_owners, absent }: Self::Tail,
+        stored::BackupTail { tails, max_owners, absent, revision, writer }: Self::Tail,
     ) -> Result<Self, Unreadable> {
         fn next<R: Record>(
             head: R::Head,
@@ -174,6 +179,7 @@ impl Record for Backup {
                 members,
                 absent: absent.iter().map(|it| Member::read(it)).collect::<Result<_, _>>()?,
             },
+            signature: revision.zip(writer).map(|(revision, writer)| Signature { revision, writer }),
             rules: head.rules.map(Bytes::from),
             models: models.collect::<Result<_, _>>()?,
             uploads: head.uploads.into_iter().map(|it| next(it, tails)).collect::<Result<_, _>>()?,
@@ -226,7 +232,16 @@ impl Catalog {
             models.entry(model).or_default().recall(version, decode(record)?);
         }
         let rules = under(&records, keys.rules()).next().map(|record| record.value.clone());
-        Ok(Backup { census, rules, models, uploads, placement_groups })
+        let signature = under(&records, keys.latest_writer()).next().map(Signature::of).transpose()?;
+        Ok(Backup { census, rules, models, uploads, placement_groups, signature })
+    }
+
+    /// Whether the store has every write that came before `backup`, which is of its generation. `None` if nobody can tell.
+    pub async fn continues(&self, backup: &Backup) -> Result<Option<bool>> {
+        match backup.signature {
+            Some(signature) => self.has_write(signature).await,
+            None => Ok(None),
+        }
     }
 
     /// Replaces all that the store holds of the cluster with `backup`, and returns the new generation's id.
@@ -350,7 +365,9 @@ mod tests {
             absent: Vec::new(),
         };
         let (models, uploads, placement_groups) = Default::default();
-        let backup = Backup { census, rules: Some("rules".into()), models, uploads, placement_groups };
+        let signature = Some(Signature { revision: 9, writer: 0 });
+        let backup =
+            Backup { census, rules: Some("rules".into()), models, uploads, placement_groups, signature };
         let file = backup.encode();
         assert_eq!(Backup::decode(&file), Ok(backup));
 
@@ -371,8 +388,14 @@ mod tests {
             absent: Vec::new(),
         };
         let models = [("model".parse().unwrap(), Model::default())].into();
-        let backup =
-            Backup { census, rules: None, models, uploads: Vec::new(), placement_groups: Vec::new() };
+        let backup = Backup {
+            census,
+            rules: None,
+            models,
+            uploads: Vec::new(),
+            placement_groups: Vec::new(),
+            signature: None,
+        };
         let field = vec![15 << 3, 1];
         let rules = Some([Rules::default().write(), field.clone()].concat().into());
 

@@ -11,12 +11,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Digest};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::keys::{decode_plain, encode_plain};
@@ -39,6 +40,14 @@ pub struct Signature {
     pub(crate) writer: u32,
 }
 
+/// A call that waits for the cluster's witnesses.
+pub struct Consultation {
+    /// The write that they should note. Without one, the store is held to what they have seen.
+    pub to_note: Option<Signature>,
+    /// Ends the wait.
+    pub outcome: oneshot::Sender<Result<()>>,
+}
+
 /// What one process knows of the store's history.
 pub(crate) struct History {
     writer: AtomicU32,
@@ -52,6 +61,7 @@ pub(crate) struct History {
     /// The disk has a watermark of this cluster, as this life has saved or found it.
     pub(crate) has_watermark: AtomicBool,
     is_failing: AtomicBool,
+    consultations: OnceLock<mpsc::UnboundedSender<Consultation>>,
 }
 
 impl Default for History {
@@ -66,6 +76,7 @@ impl Default for History {
             noted,
             has_watermark,
             is_failing,
+            consultations: OnceLock::new(),
         }
     }
 }
@@ -177,6 +188,38 @@ impl Catalog {
         Ok(records.len())
     }
 
+    /// The latest write that this process has seen.
+    pub fn latest_write(&self) -> Option<Signature> {
+        self.guard.history.latest()
+    }
+
+    /// Whether the store has the write of `signature`, and all before it. `None` if it may have pruned that signature.
+    pub async fn has_write(&self, Signature { revision, writer }: Signature) -> Result<Option<bool>> {
+        if self.get(self.keys.signature(writer)).await?.is_some_and(|it| it.mod_revision >= revision) {
+            return Ok(Some(true));
+        }
+        Ok((pruned_up_to(self.get(self.keys.pruned()).await?.as_ref())? < revision).then_some(false))
+    }
+
+    /// The calls that wait for other nodes from now on. Only the first caller gets any.
+    pub fn consultations(&self) -> mpsc::UnboundedReceiver<Consultation> {
+        let (sender, consultations) = mpsc::unbounded_channel();
+        self.guard.history.consultations.get_or_init(|| sender);
+        consultations
+    }
+
+    /// Fails if the store lacks a write that a witness has seen. Comes before any conclusion from what the store lacks.
+    pub async fn confirm_history(&self) -> Result<()> {
+        self.consult(None).await
+    }
+
+    async fn consult(&self, to_note: Option<Signature>) -> Result<()> {
+        let Some(consultations) = self.guard.history.consultations.get() else { return Ok(()) };
+        let (outcome, done) = oneshot::channel();
+        drop(consultations.send(Consultation { to_note, outcome }));
+        done.await.map_err(|_| CatalogError::Unavailable("its witnesses cannot be asked".into()))?
+    }
+
     /// Has every later request demand `signature`.
     pub(crate) fn witness(&self, signature: Signature) {
         // First, so that a stale read is known by its revision and not taken for another history.
@@ -201,8 +244,8 @@ impl Catalog {
 
     /// Comes before the acknowledgement of a change. It fails if no disk notes the change in time.
     pub async fn await_note_of_change(&self) -> Result<()> {
-        let revision = self.guard.history.latest().map_or(0, |latest| latest.revision);
-        self.await_note(revision, NOTE_TIMEOUT).await
+        let Some(latest) = self.latest_write() else { return Ok(()) };
+        tokio::try_join!(self.await_note(latest.revision, NOTE_TIMEOUT), self.consult(Some(latest))).map(drop)
     }
 
     /// The write of which a note is awaited, from any node's disk.

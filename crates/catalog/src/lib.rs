@@ -37,7 +37,7 @@ use tensorkeel_trust::Credentials;
 pub use backup::{Backup, Census};
 pub use error::{CatalogError, Result};
 pub use etcd::cluster::MemberHealth;
-pub use history::Signature;
+pub use history::{Consultation, Signature};
 pub use members::{Applicant, DEFAULT_MAX_OWNERS, Joined};
 pub use quorum::Quorum;
 pub use watch::Update;

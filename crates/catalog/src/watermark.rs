@@ -22,7 +22,7 @@ use tensorkeel_core::{ClusterId, Digest, NodeKey};
 use tokio::sync::watch;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::history::{History, Signature, pruned_up_to};
+use crate::history::{History, Signature};
 use crate::keys::{encode, encode_plain};
 use crate::model_record::decode_model;
 use crate::records::Record;
@@ -58,6 +58,10 @@ pub struct Watermark {
 impl Watermark {
     pub(crate) fn knows_no_model(&self) -> bool {
         self.models.is_empty()
+    }
+
+    pub(crate) fn models(&self) -> impl Iterator<Item = (&ModelName, Model)> {
+        self.models.iter().map(|(name, known)| (name, read(known)))
     }
 
     /// Reads the mark in a node's data directory, if there is one.
@@ -198,9 +202,8 @@ impl Catalog {
         let Some(mark) = mark.filter(|_| reply.records.is_empty()) else {
             return Ok(!reply.records.is_empty());
         };
-        if let Some(Signature { revision, writer }) = mark.signature
-            && self.get(self.keys.signature(writer)).await?.is_none_or(|it| it.mod_revision < revision)
-            && pruned_up_to(self.get(self.keys.pruned()).await?.as_ref())? < revision
+        if let Some(signature) = mark.signature
+            && self.has_write(signature).await? == Some(false)
         {
             return Ok(true);
         }

@@ -132,6 +132,9 @@ impl Catalog {
         uploads: &[Upload],
         holders: &[Member],
     ) -> Result<(Model, bool)> {
+        if uploads.iter().any(|upload| upload.state == UploadState::Saved) {
+            self.confirm_history().await?;
+        }
         // An incarnation never comes back, so members that pass one after another all held when the first did.
         let (last, earlier) = holders.split_at(holders.len().min(MAX_COMPARED_MEMBERS));
         for members in earlier.chunks(MAX_COMPARED_MEMBERS) {

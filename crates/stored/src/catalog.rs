@@ -290,6 +290,12 @@ pub struct BackupTail {
     /// The whole records of the members that have not been back since a restore.
     #[prost(bytes, repeated, tag = "3")]
     pub absent: Vec<Vec<u8>>,
+    /// The revision of the latest write before it.
+    #[prost(sfixed64, optional, tag = "4")]
+    pub revision: Option<i64>,
+    /// Who signed that write.
+    #[prost(fixed32, optional, tag = "5")]
+    pub writer: Option<u32>,
 }
 
 /// The bytes of a record.

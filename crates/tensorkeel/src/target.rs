@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use futures::{StreamExt, stream};
-use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
+use tensorkeel_catalog::Catalog;
 use tensorkeel_client::{Cache, Client};
 use tensorkeel_core::Member;
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
@@ -124,20 +124,29 @@ pub(crate) struct EtcdTarget {
     /// A directory of certificates for etcd, such as the operator's from `tensorkeel certs`
     #[arg(long, env = "TENSORKEEL_ETCD_CERTS", value_name = "DIR")]
     etcd_certs: Option<PathBuf>,
+    /// A node's settings, for what no flag or variable gives
+    #[arg(long, env = "TENSORKEEL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 impl EtcdTarget {
     /// Its endpoints, and what to show them.
     pub(crate) fn find(&self) -> anyhow::Result<(Vec<String>, Option<Credentials>)> {
+        let config = self.resolve(None)?;
+        let credentials = config.etcd_credentials()?;
+        Ok((config.etcd_endpoints, credentials))
+    }
+
+    fn resolve(&self, etcd_prefix: Option<String>) -> anyhow::Result<tensorkeel_node::Config> {
+        let of_up = || self.etcd_endpoints.is_none().then(|| up_settings::find(&default_socket())).flatten();
         let settings = Settings {
-            config: self.etcd_endpoints.is_none().then(|| up_settings::find(&default_socket())).flatten(),
+            config: self.config.clone().or_else(of_up),
+            etcd_prefix,
             etcd_endpoints: self.etcd_endpoints.clone(),
             etcd_certs: self.etcd_certs.clone(),
             ..Settings::default()
         };
-        let config = settings.resolve()?;
-        let credentials = config.etcd_credentials()?;
-        Ok((config.etcd_endpoints, credentials))
+        Ok(settings.resolve()?)
     }
 }
 
@@ -146,15 +155,19 @@ impl EtcdTarget {
 pub(crate) struct CatalogTarget {
     #[command(flatten)]
     etcd: EtcdTarget,
-    /// The prefix of the cluster's keys in etcd
-    #[arg(long, env = "TENSORKEEL_ETCD_PREFIX", value_name = "PREFIX", default_value = DEFAULT_PREFIX)]
-    etcd_prefix: String,
+    /// The prefix of the cluster's keys in etcd [default: /tensorkeel]
+    #[arg(long, env = "TENSORKEEL_ETCD_PREFIX", value_name = "PREFIX")]
+    etcd_prefix: Option<String>,
 }
 
 impl CatalogTarget {
     pub(crate) fn connect(&self) -> anyhow::Result<Catalog> {
-        let (endpoints, credentials) = self.etcd.find()?;
-        Ok(Catalog::connect(&endpoints, &self.etcd_prefix, credentials.as_ref())?)
+        let config = self.etcd.resolve(self.etcd_prefix.clone())?;
+        Ok(Catalog::connect(
+            &config.etcd_endpoints,
+            &config.etcd_prefix,
+            config.etcd_credentials()?.as_ref(),
+        )?)
     }
 }
 

@@ -100,7 +100,7 @@ impl Model {
     }
 
     /// The manifest that `version` means for ever, once it has been saved.
-    fn meaning_of(&self, version: &VersionName) -> Option<Blob> {
+    pub fn meaning_of(&self, version: &VersionName) -> Option<Blob> {
         let saved = self.versions.get(version).filter(|upload| upload.state == UploadState::Saved);
         saved.map(|upload| upload.manifest).or(self.retired.get(version).copied())
     }

@@ -203,9 +203,10 @@ impl Models {
             || if self.recall(name, version).is_some() { halfway.min(Instant::now() + TIMEOUT) } else { by };
         for _ in 0..RACES {
             let model = within(patience(), self.read(name)).await??;
-            let upload = model
-                .resolve(version)
-                .ok_or_else(|| Error::Miss(format!("{name}@{version} is not saved")))?;
+            let Some(upload) = model.resolve(version) else {
+                within(by, self.catalog.confirm_history()).await?.map_err(failed)?;
+                return Err(Error::Miss(format!("{name}@{version} is not saved")));
+            };
             // Otherwise it was deleted between the two reads, and an alias may already name its successor.
             let shipment = within(patience(), self.shipment(upload.id)).await??;
             if let Some(saved) = shipment.filter(|it| it.upload.state == UploadState::Saved) {

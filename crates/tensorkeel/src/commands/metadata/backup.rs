@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
-use tensorkeel_catalog::Backup;
+use tensorkeel_catalog::{Backup, Catalog};
 
 use crate::output::{Output, counted};
 use crate::target::{CatalogTarget, listening};
@@ -63,7 +63,7 @@ pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<
         Some(_) => file.with_added_extension("new"),
         None => file.with_added_extension(format!("new-{}", std::process::id())),
     };
-    let kept = protect(&file, &backup)?;
+    let kept = protect(&file, &backup, &catalog).await?;
     let write = || {
         let mut out = File::create(&draft)?;
         out.write_all(&backup.encode())?;
@@ -105,7 +105,7 @@ async fn take_turn(path: &Path) -> anyhow::Result<Option<File>> {
 }
 
 /// Sees to it that a regular backup does not destroy the last good one. Returns the name under which that is kept.
-fn protect(file: &Path, backup: &Backup) -> anyhow::Result<Option<PathBuf>> {
+async fn protect(file: &Path, backup: &Backup, catalog: &Catalog) -> anyhow::Result<Option<PathBuf>> {
     let bytes = match fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
@@ -130,7 +130,12 @@ fn protect(file: &Path, backup: &Backup) -> anyhow::Result<Option<PathBuf>> {
     let lost = match backup.forgets(&earlier) {
         Some(model) => model.to_string(),
         None if backup.forgets_rules(&earlier) => "a quota or a switch".into(),
-        None => return Ok(None),
+        // Later writes can make the records of another history look like successors.
+        None => match catalog.continues(&earlier).await? {
+            Some(true) => return Ok(None),
+            Some(false) => "the catalog".into(),
+            None => return keep(file, "earlier", &bytes).map(Some),
+        },
     };
     bail!(
         "etcd has gone backwards: {shown} has a change of {lost} that etcd has lost. Restore it, or name a new file"
@@ -180,7 +185,7 @@ pub(super) async fn restore(args: RestoreArgs, output: Output) -> anyhow::Result
 struct Saved {
     file: PathBuf,
     versions: usize,
-    /// The earlier file, if it may know what the restored catalog does not.
+    /// The earlier file, if it may know what the catalog does not.
     #[serde(skip_serializing_if = "Option::is_none")]
     kept: Option<PathBuf>,
 }
@@ -193,7 +198,7 @@ impl fmt::Display for Saved {
             counted(self.versions, "version"),
             self.file.display()
         )?;
-        let note = "The earlier backup may have changes that the restored catalog lacks. It is kept as";
+        let note = "The earlier backup may have changes that the catalog lacks. It is kept as";
         self.kept.iter().try_for_each(|kept| writeln!(f, "{note} {}.", kept.display()))
     }
 }

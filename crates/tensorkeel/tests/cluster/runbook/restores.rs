@@ -527,3 +527,60 @@ async fn a_rollout_that_is_made_again_outlasts_the_restore_of_a_deletion_that_it
 
     until_loaded_on_host_1(&cluster).await
 }
+
+#[tokio::test]
+async fn a_backup_is_not_lost_to_that_of_another_history_with_more_changes() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    cluster.metadata().snapshot(Members::All).await?;
+    cluster.caches[0].set_quota(Some(1 << 20)).await?;
+    cluster.clients[0].alias(MODEL, "latest", Some("1")).await?;
+    let file = back_up(&cluster).await?;
+    let good = std::fs::read(&file)?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
+    let (catalog, name) =
+        (Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?, MODEL.parse()?);
+    catalog.change_rules(|rules| rules.version = rules.version.max(9)).await?;
+    let before = catalog.model(&name).await?;
+    let after = tensorkeel_core::weights::Model { generation: before.generation + 9, ..before.clone() };
+    catalog.swap_model(&name, &before, &after, &[], &[]).await?;
+
+    assert!(refusal(&cluster, &["metadata", "backup", &file]).await?.contains("a change of the catalog"));
+
+    assert!(std::fs::read(&file)? == good);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_is_of_the_cluster_that_the_settings_file_names() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let [settings, file] =
+        ["other.toml", "backup"].map(|name| cluster.dir().join(name).display().to_string());
+    std::fs::write(&settings, "etcd_prefix = '/other'")?;
+
+    let output =
+        operator(&cluster, &["metadata", "backup", &file])?.env("TENSORKEEL_CONFIG", settings).output();
+
+    assert!(report(output.await?)?["error"].to_string().contains("no cluster under this prefix"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_name_that_a_restore_has_forgotten_takes_only_its_first_contents() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let file = back_up(&cluster).await?;
+    publish(&cluster, "first").await?;
+    let mark = cluster.data_dir(0)?.join("watermark");
+    cluster.clients[0].alias(MODEL, "noted", Some("first")).await?;
+    eventually("it is noted", async || Ok(String::from_utf8_lossy(&std::fs::read(&mark)?).contains("noted")))
+        .await?;
+
+    restore_in_place(&cluster, &file, &[0, 1]).await?;
+
+    let other = Source::Buffers(vec![("shard".into(), weights("other"))]);
+    let outcome = cluster.connect(1).await?.publish(MODEL, "first", other).await;
+    assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}");
+    publish(&cluster, "first").await?;
+    until_whole_on_two_disks(&cluster, "first").await
+}

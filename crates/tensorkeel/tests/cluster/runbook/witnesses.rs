@@ -89,3 +89,28 @@ async fn no_token_is_used_until_some_disk_has_noted_it() -> Result<()> {
     set_failing(&cluster, &[1], false)?;
     eventually("they are used", is_taken_over).await
 }
+
+#[tokio::test]
+async fn nodes_that_had_no_part_in_a_publish_do_not_follow_an_etcd_that_has_lost_it() -> Result<()> {
+    let cluster = Fixture::start(5).await?;
+    cluster.metadata().snapshot(Members::All).await?;
+    publish(&cluster, "1").await?;
+    let holders = cluster.clients[0].locate(MODEL, "1").await?.holders();
+    let holds = |host: usize| holders.contains(&tensorkeel_core::NodeKey::of(&cluster.clients[host].node()));
+    let (involved, others): (Vec<_>, Vec<_>) = (0..5).partition(|&host| host == 0 || holds(host));
+    // So that no takeover tells the others how far etcd has come.
+    cluster.metadata().kill(Members::All).await?;
+    involved.iter().try_for_each(|&host| cluster.pause(host))?;
+
+    cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
+
+    for host in others {
+        eventually("it refuses etcd", async || {
+            let error = cluster.clients[host].locate(MODEL, "1").await.expect_err("etcd has lost it");
+            assert!(!matches!(error, Error::Miss(_)), "{error}");
+            Ok(error.to_string().contains("gone backwards"))
+        })
+        .await?;
+    }
+    Ok(())
+}
