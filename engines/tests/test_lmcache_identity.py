@@ -2,6 +2,7 @@
 
 import base64
 import io
+import json
 from contextlib import closing
 from dataclasses import replace
 from types import ModuleType, SimpleNamespace
@@ -14,8 +15,8 @@ from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.vllm_server import Vllm
 from support import cluster_of, prompt
-from tensorkeel.engines.identity import LMCACHE_MARK
-from tensorkeel.engines.vllm import lmcache_salts
+from tensorkeel.engines.identity import LMCACHE_MARK, LMCACHE_SPLIT
+from tensorkeel.engines.vllm import lmcache_salts, media
 from test_lmcache import Driver, keys_of, stored_bytes
 from test_sglang_lora import train
 
@@ -38,11 +39,15 @@ def site(cluster, tmp_path_factory):
     (tuned := models / "tuned").mkdir()
     train(tuned, seed=1)
     flags = ["--enable-lora", "--lora-modules", f"tuned={tuned}", "--enable-prompt-embeds"]
+    meddling, updating = (
+        ["--worker-extension-cls", "meddling.Meddler"],
+        {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": 1},
+    )
     overrides = ["--hf-overrides", '{"rms_norm_eps": 0.1}']
     with (
         running(*(Lmcache(adapter(cluster.socket(host))) for host in range(3))) as servers,
         running(
-            Vllm(current, flags=[*flags, *servers[0].vllm_flags]),
+            Vllm(current, flags=[*flags, *meddling, *servers[0].vllm_flags], environment=updating),
             Vllm(TINY_RETRAINED, flags=[*overrides, *servers[0].vllm_flags]),
         ) as (old, overridden),
     ):
@@ -57,10 +62,10 @@ def site(cluster, tmp_path_factory):
             )
 
 
-def generate_and_store(site, engine, tokens):
+def generate_and_store(site, engine, tokens, stored_tokens=512, **options):
     before = stored_bytes(site.servers[engine])
-    answer = engine.generate(tokens)
-    until(lambda: stored_bytes(site.servers[engine]) >= before + 512 * 4096)
+    answer = engine.generate(tokens, **options)
+    until(lambda: stored_bytes(site.servers[engine]) >= before + stored_tokens * 4096)
     return answer
 
 
@@ -138,7 +143,8 @@ def salts_of_an_engine(prefix_caching=True, processor_cache_gb=4, hashes_picture
     module = ModuleType("connector")
     module.LMCacheMPRequestTracker, module.LMCacheMPConnector = Tracker, type("Connector", (), methods)
     lmcache_salts._complete(module)
-    config = MagicMock()
+    media.install()
+    config = MagicMock(ec_transfer_config=None)
     config.cache_config.enable_prefix_caching = prefix_caching
     config.model_config.multimodal_config.mm_processor_cache_gb = processor_cache_gb
     module.LMCacheMPConnector(config)
@@ -306,35 +312,58 @@ def test_a_request_that_was_looked_up_before_a_reset_loads_nothing():
         {"length": 512},
         {"pictures": {"mm_processor_kwargs": {"size": 8}}},
         {"processor": '{"size": 8}'},
-        {"other_config": '{"rope_theta": 8}'},
+        {"other_config": '{"rope_parameters": {"rope_type": "default", "rope_theta": 8.0}}'},
     ],
 )
 def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_path, other):
-    from vllm.config import (
-        AttentionConfig,
-        CacheConfig,
-        LoadConfig,
-        ModelConfig,
-        MultiModalConfig,
-        ParallelConfig,
-    )
+    from vllm.config import KVTransferConfig, ModelConfig, MultiModalConfig, VllmConfig
 
     def mark(length=256, pictures=None, processor="{}", other_config="{}", servers="a"):
-        model = ModelConfig(str(TINY), max_model_len=length)
-        model.model, model.multimodal_config = str(tmp_path), MultiModalConfig(**pictures or {})
+        settings = json.loads((TINY / "config.json").read_text()) | json.loads(other_config)
+        (tmp_path / "config.json").write_text(json.dumps(settings))
         (tmp_path / "preprocessor_config.json").write_text(processor)
-        (tmp_path / "config.json").write_text(other_config)
-        model.hf_config_path = str(tmp_path)
-        config = MagicMock(model_config=model, load_config=LoadConfig(), cache_config=CacheConfig())
-        config.kv_transfer_config.kv_connector_extra_config = {"weights": "one"}
-        config.speculative_config, config.parallel_config = None, ParallelConfig()
-        config.attention_config = AttentionConfig()
-        config.kv_transfer_config.get_from_extra_config = {"lmcache.mp.server_urls": servers}.get
+        model = ModelConfig(str(TINY), max_model_len=length, hf_config_path=str(tmp_path))
+        config, options = VllmConfig(model), {"weights": "one", "lmcache.mp.server_urls": servers}
+        model.model, model.multimodal_config = str(tmp_path), MultiModalConfig(**pictures or {})
+        config.kv_transfer_config = KVTransferConfig(kv_connector_extra_config=options)
         return lmcache_salts._mark(config)
 
     assert mark() == mark() != mark(**other)
     # We refuse an engine with several servers, but their own memory still serves it by this name.
     assert mark() != mark(servers="a,b") != mark(servers="a,b", **other)
+    # An adapter that knows nothing of the split takes it for an engine without the plugin.
+    assert mark(servers="a,b").endswith(LMCACHE_SPLIT)
+    assert LMCACHE_MARK not in mark(servers="a,b")
+
+
+def assert_objects_end_with(site, change, **options):
+    """They outlast a reset, but not ``change``. Nor does what is stored between that and the next reset."""
+    engine, tokens = site.old, prompt(None, 900)
+    generate_and_store(site, engine, tokens[:650], **options)
+    engine.forget()
+    assert engine.generate(tokens[:650], **options).cached_tokens == 512
+
+    change()
+    generate_and_store(site, engine, tokens, stored_tokens=256, **options)
+    engine.forget()
+
+    assert engine.generate(tokens, **options).cached_tokens == 0
+
+
+def test_an_adapter_that_is_loaded_again_gets_no_object_of_its_earlier_self(site, tmp_path):
+    def take_step(seed):
+        train(tmp_path, seed)
+        body = {"lora_name": "policy", "lora_path": str(tmp_path), "load_inplace": True}
+        site.old.open("/v1/load_lora_adapter", body).close()
+
+    take_step(1)
+    assert_objects_end_with(site, lambda: take_step(2), model="policy")
+
+
+def test_weights_that_a_trainer_s_own_call_has_changed_get_no_object_of_the_earlier_ones(site):
+    assert_objects_end_with(
+        site, lambda: site.old.open("/collective_rpc", {"method": "negate_a_norm"}).close()
+    )
 
 
 def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):
@@ -353,7 +382,7 @@ def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):
         ("", {}, 0),
         ("", {"no_lora": True}, 0),
         ("", {"weights": "one"}, 0),
-        ("", {"weights": "two", "no_lora": True}, 2),
+        ("", {"weights": "two", "no_lora": True}, 0),
         (LMCACHE_MARK, {}, 0),
         (LMCACHE_MARK, {"weights": "three"}, 2),
     ],

@@ -4,7 +4,7 @@ import pytest
 import torch
 from tensorkeel.engines.fingerprints import digest_of
 from tensorkeel.engines.provenance import FIRST
-from tensorkeel.engines.vllm.updates import Standing
+from tensorkeel.engines.vllm.updates import Held, Standing, name_of
 
 
 @pytest.mark.parametrize(
@@ -35,3 +35,12 @@ def test_ranks_that_differ_share_nothing(answers):
     standing.hear(answers)
 
     assert standing.shared is None
+
+
+def test_without_a_witness_for_each_rank_an_engine_shares_only_with_its_like():
+    def name(*contents, is_verbatim=False):
+        return name_of([Held("new", it, it == "witnessed", is_verbatim) for it in contents])
+
+    assert name("witnessed", "witnessed") == "new"
+    assert name("a", "b", is_verbatim=True) == name("c", is_verbatim=True)
+    assert len({"new", name("witnessed", "a"), name("witnessed", "b"), name("a", is_verbatim=True)}) == 4

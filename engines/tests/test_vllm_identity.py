@@ -1,11 +1,13 @@
 """Engines share no block if their weights or adapters differ, although their names and paths are the same."""
 
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
 from harness.models import TINY, TINY_RETRAINED
-from harness.process import running
+from harness.process import TIMEOUT_S, running
 from harness.vllm_server import Vllm, connector
 from support import cluster_of, prompt
 from tensorkeel.engines.vllm import layout
@@ -86,6 +88,37 @@ def test_an_adapter_shares_its_blocks_until_other_files_are_loaded_under_its_nam
     assert (cached, tokens != cold) == (0, True)
     take_turn(site.first, "after")
     assert take_turn(site.second, "after")[1] == 0
+
+
+def test_a_request_that_runs_across_the_swap_of_its_adapter_stores_nothing_under_the_old_one(site, tmp_path):
+    def load(engine, seed):
+        body = {"lora_name": "swapped", "lora_path": str(tmp_path / str(seed)), "load_inplace": bool(seed)}
+        engine.open("/v1/load_lora_adapter", body).close()
+
+    def handed_over(tokens):
+        site.first.generate(tokens, tokens=1, model="swapped")
+        site.first.forget()
+        return site.second.generate(tokens, tokens=1, model="swapped").cached_tokens
+
+    for seed in (0, 1):
+        (tmp_path / str(seed)).mkdir()
+        train(tmp_path / str(seed), seed)
+    for engine in site.first, site.second:
+        load(engine, 0)
+    assert handed_over(prompt("before the swap")) == 640
+
+    tokens, has_begun = prompt("across the swap", 8), Event()
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(site.first.generate, tokens, None, 400, has_begun.set, model="swapped")
+        assert has_begun.wait(TIMEOUT_S)
+        load(site.first, 1)
+        tokens = tokens + answer.result().tokens
+    site.first.forget()
+
+    _, own = (site.second.generate(tokens, model="swapped", cache_salt="own") for _ in range(2))
+    assert site.second.generate(tokens, model="swapped").tokens == own.tokens
+    load(site.second, 1)
+    assert handed_over(prompt("after the swap")) == 640
 
 
 @pytest.mark.parametrize("load_format", ["tensorizer", "ipc_cache", "dummy"])

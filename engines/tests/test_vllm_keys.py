@@ -4,16 +4,18 @@ import copy
 import importlib.util
 import shutil
 import uuid
+from dataclasses import fields
 from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
 
 import pytest
 import torch
+import vllm.config
 from harness.models import TINY, TINY_RETRAINED
 from tensorkeel.engines.identity import LMCACHE_MARK
-from tensorkeel.engines.vllm import layout, lmcache_salts, stamps
+from tensorkeel.engines.vllm import layout, lmcache_salts, settings, stamps
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
-from vllm import SamplingParams
+from vllm import SamplingParams, envs
 from vllm.config import KVTransferConfig, SpeculativeConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
@@ -66,8 +68,8 @@ def test_an_ordinary_engine_keeps_the_names_of_its_stored_cache_on_any_gpu(confi
     config.load_config.model_loader_extra_config = {"enable_multithread_load": True}
     # These change only with the version of vLLM or transformers.
     released = (
-        "vllm/one/float32/b32/r0of1/cd7915763764ea7885cb29831322d374",
-        "##tensorkeel-f59382359cd719cc40df93d2cf6d4d91",
+        "vllm/one/float32/b32/r0of1/dbe6e841b68790d6a5e9cd9a57badada",
+        "##tensorkeel-ba19879b3cb6c9a35768a03abec7873e",
     )
 
     assert names(config, H100) == names(config, B200) == released
@@ -83,7 +85,7 @@ def test_a_quantized_cache_is_known_by_its_gpu(config, dtype, gpus):
 
 def test_lmcache_s_name_has_the_gpu_also_where_its_server_must_name_the_weights(config, monkeypatch):
     monkeypatch.setattr(layout, "weights", lambda _: None)
-    assert names(config)[1] == LMCACHE_MARK
+    assert names(config, H100)[1] == names(config, B200)[1]
     config.cache_config.cache_dtype = "fp8"
 
     (_, one), (_, other) = names(config, MI300X), names(config, MI355X)
@@ -106,6 +108,9 @@ def test_a_cache_that_a_sparse_model_quantizes_by_itself_is_known_by_its_gpu(con
         ("model_config", "model_class_overrides", {"LlamaForCausalLM": "own:Llama"}),
         ("load_config", "model_loader_extra_config", {"pattern": "other"}),
         ("model_config", "quantization_config", "fp8_per_tensor"),
+        ("attention_config", "use_non_causal", True),
+        ("cache_config", "kv_sharing_fast_prefill", True),
+        ("parallel_config", "worker_cls", "own.Worker"),
         ("parallel_config", "prefill_context_parallel_size", 2),
     ],
 )
@@ -117,13 +122,56 @@ def test_a_setting_that_decides_the_pages_is_in_both_names(config, part, name, v
 
 
 @pytest.mark.parametrize(
-    ("name", "value"), [("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "1"), ("VLLM_MARLIN_INPUT_DTYPE", "int8")]
+    ("name", "value"),
+    [
+        ("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "1"),
+        ("VLLM_MARLIN_INPUT_DTYPE", "int8"),
+        ("VLLM_FLOAT32_MATMUL_PRECISION", "medium"),
+        ("VLLM_CPU_INT4_W4A8", "0"),
+    ],
 )
 def test_so_is_such_a_variable(config, monkeypatch, name, value):
     before = names(config)
     monkeypatch.setenv(name, value)
 
     assert differ(before, names(config))
+
+
+@pytest.mark.parametrize("part", settings.CLASSES)
+def test_each_setting_and_variable_of_vllm_is_in_one_class(part):
+    kind = getattr(vllm.config, part, None)
+    known = [it.name for it in fields(kind)] if kind else envs.environment_variables
+
+    assert sorted(name for listed in settings.CLASSES[part].values() for name in listed) == sorted(known)
+
+
+def test_one_that_is_in_none_is_named(config, monkeypatch):
+    before = names(config)
+    monkeypatch.setitem(envs.environment_variables, "VLLM_OF_A_LATER_RELEASE", lambda: 1)
+
+    assert differ(before, names(config))
+
+
+def test_harmless_ones_are_not(config, monkeypatch):
+    before = names(config)
+    monkeypatch.setenv("VLLM_HOST_IP", "127.0.0.2")
+    config.scheduler_config.max_num_seqs, config.cache_config.gpu_memory_utilization = 3, 0.5
+    config.model_config.served_model_name, config.model_config.enforce_eager = "other", True
+
+    assert names(config) == before
+
+
+def test_overrides_count_by_what_they_do(plain):
+    def with_epsilon(epsilon):
+        def override(model):
+            model.rms_norm_eps = epsilon
+            return model
+
+        arguments = EngineArgs(str(TINY), hf_overrides=override, kv_transfer_config=plain.kv_transfer_config)
+        return names(arguments.create_engine_config())
+
+    assert with_epsilon(0.1) == with_epsilon(0.1)
+    assert differ(with_epsilon(0.1), with_epsilon(0.2))
 
 
 def test_lmcache_s_name_has_the_layers_of_the_stages(config, monkeypatch):

@@ -62,12 +62,15 @@ def site(tmp_path_factory):
             yield SimpleNamespace(folder=folder, engine=engine, first=first, same=same, flagged=flagged)
 
 
-def ask(engine, seed):
+def ask(engine, seed, **naming):
     """The answer about a picture, and how many tokens came from the layer."""
     picture = io.BytesIO()
     Image.frombytes("RGB", (64, 64), random.Random(seed).randbytes(64 * 64 * 3)).save(picture, "PNG")
     url = f"data:image/png;base64,{base64.b64encode(picture.getvalue()).decode()}"
-    content = [{"type": "image_url", "image_url": {"url": url}}, {"type": "text", "text": "What is this?"}]
+    content = [
+        {"type": "image_url", "image_url": seed and {"url": url}, **naming},
+        {"type": "text", "text": "What is this?"},
+    ]
     body = {"model": "model", "messages": [{"role": "user", "content": content}], "max_tokens": 8}
     answer = engine.call("/v1/chat/completions", body | {"temperature": 0, "return_token_ids": True})
     engine.forget()
@@ -82,6 +85,16 @@ def test_only_an_engine_with_the_same_options_gets_the_blocks_of_a_picture(site)
 
     assert (cached, answer != computed) == (0, True)
     assert ask(site.same, "options") == (computed, 64)
+
+
+def test_a_picture_goes_by_its_contents_whatever_its_client_calls_it(site):
+    cat, _ = ask(site.first, "a cat", uuid="image-1")
+
+    dog, cached = ask(site.same, "a dog", uuid="image-1")
+
+    assert (cached, dog != cat) == (0, True)
+    assert ask(site.same, "a cat", uuid="image-2") == ask(site.same, "a cat") == (cat, 64)
+    assert [ask(it, None, uuid="image-1") for it in (site.first, site.same)] == [(cat, 64), (dog, 64)]
 
 
 def test_a_corrected_processor_meets_no_block_of_the_old_one(site):

@@ -14,9 +14,10 @@ from support import cluster_of, prompt
 
 # The last token of its answer completes a block, which is then being saved.
 ROLLOUT = prompt("rollout", 640 + 32 - 8 + 1)
+EXECUTORS = ("mp", "uni")
 
 
-def train():
+def train(executor):
     """Holds vLLM in its own process, where nothing makes a step between two calls."""
     from vllm import LLM, SamplingParams
     from vllm.config import KVTransferConfig
@@ -25,6 +26,7 @@ def train():
         str(TINY),
         **{"dtype": "float32", "enforce_eager": True, "block_size": 32, "max_model_len": 2048},
         kv_cache_memory_bytes=16 << 20,
+        distributed_executor_backend=executor,
         kv_transfer_config=KVTransferConfig(**json.loads(connector("Slow", "faulty_connectors")[1])),
     )
 
@@ -36,6 +38,16 @@ def train():
     old, _ = generate(ROLLOUT)
     assert engine.reset_prefix_cache()
     assert generate(ROLLOUT) == (old, 640)
+    # It writes a row or one number, which moves no counter, and then takes that back.
+    for place in (ROLLOUT[0], (ROLLOUT[0], 77)) if executor == "uni" else ():
+        model = engine.llm_engine.model_executor.driver_worker.model_runner.model
+        for cached in (0, 640):
+            assert engine.reset_prefix_cache()
+            generate([100])  # The doubt that a reset raises is over with this.
+            model.model.embed_tokens.weight.data[place].neg_()
+            if cached:
+                assert engine.reset_prefix_cache()
+            assert generate(ROLLOUT)[1] == cached
     generate(prompt("unsaved", len(ROLLOUT)))
     assert engine.reset_prefix_cache(reset_connector=True)
     engine.sleep(level=1)
@@ -51,7 +63,7 @@ def train():
 def site():
     with cluster_of(2) as cluster:
         variables = {"TENSORKEEL_SOCKET": cluster.socket(0), "VLLM_ENABLE_V1_MULTIPROCESSING": 0}
-        trainer = Server([sys.executable, __file__], 0, variables)
+        trainers = {it: Server([sys.executable, __file__, it], 0, variables) for it in EXECUTORS}
         nested = connector(
             "MultiConnector", connectors=[json.loads(connector("Held", "faulty_connectors")[1])]
         )
@@ -60,9 +72,10 @@ def site():
         ]
         try:
             with running(*servers) as (server, multi):
-                yield SimpleNamespace(trainer=trainer, server=server, multi=multi)
+                yield SimpleNamespace(trainers=trainers, server=server, multi=multi)
         finally:
-            trainer.stop()
+            for trainer in trainers.values():
+                trainer.stop()
 
 
 def test_a_server_is_reset_right_after_an_answer_and_loses_no_save(site):
@@ -114,11 +127,13 @@ def test_a_multi_connector_is_reset_under_a_load_of_ours(site):
         assert answer.result().tokens == computed.tokens
 
 
-def test_a_trainer_resets_sleeps_and_gets_the_tokens_of_its_new_weights(site):
-    until(lambda: site.trainer.has_ended() or "has trained" in site.trainer.log)
+@pytest.mark.parametrize("executor", EXECUTORS)
+def test_a_trainer_resets_sleeps_and_gets_the_tokens_of_its_new_weights(site, executor):
+    trainer = site.trainers[executor]
+    until(lambda: trainer.has_ended() or "has trained" in trainer.log)
 
-    assert "has trained" in site.trainer.log, site.trainer.log[-6000:]
+    assert "has trained" in trainer.log, trainer.log[-6000:]
 
 
 if __name__ == "__main__":
-    train()
+    train(sys.argv[1])

@@ -1,5 +1,7 @@
 """The example of docs/training.md, and then all the ways in which weights may become unknown."""
 
+import os
+import random
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from types import SimpleNamespace
@@ -12,6 +14,7 @@ from support import cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
 
 STEPS, WHOLE = 2, 640
+ALARM = "THIS ENGINE MAY NOT ANSWER AS THE NEW VERSION DOES"
 
 
 @pytest.fixture(scope="module")
@@ -55,13 +58,37 @@ def test_engines_share_again_after_each_step_and_answer_as_a_fresh_one_does(site
     assert_sharing(site, True)
 
 
-def test_a_change_that_bypasses_vllm_ends_the_sharing_until_it_is_undone(site):
+@pytest.mark.parametrize(
+    "method", ["negate_a_norm", "negate_the_rotary_table", "negate_an_epsilon", "add_or_remove_a_hook"]
+)
+def test_a_change_that_bypasses_vllm_ends_the_sharing_until_it_is_undone(site, method):
     site.first.switch_to(site.steps[-1])
     for shares in (False, True):
         with site.first.paused():
-            site.first.open("/collective_rpc", {"method": "negate_a_norm"}).close()
+            site.first.open("/collective_rpc", {"method": method}).close()
 
         assert_sharing(site, shares)
+
+
+def test_a_change_that_comes_with_no_call_at_all_is_seen_before_the_next_request(site, tmp_path):
+    site.first.switch_to(site.steps[-1])
+    os.mkfifo(pipe := tmp_path / "pipe")
+    site.first.open("/collective_rpc", {"method": "negate_a_norm_when_told", "args": [str(pipe)]}).close()
+    tokens, _ = stored_by(site.fresh)
+    assert site.first.generate(tokens).cached_tokens == WHOLE
+
+    pipe.read_bytes()
+
+    assert_sharing(site, False)
+
+
+def test_an_engine_whose_reload_gives_other_tensors_than_a_start_does_is_kept_apart(site):
+    site.first.open("/collective_rpc", {"method": "spoil_the_next_reload"}).close()
+    for shares in (False, True):
+        site.first.switch_to(site.steps[-1])
+
+        assert_sharing(site, shares)
+    assert ALARM in site.first.log
 
 
 def test_a_version_with_only_some_of_the_tensors_gives_unknown_weights(site):
@@ -100,3 +127,39 @@ def test_a_request_that_runs_across_a_switch_stores_nothing(site):
     site.first.forget()
 
     assert site.fresh.generate(tokens).cached_tokens == 0
+
+
+def test_whatever_befalls_its_neighbour_an_untouched_engine_answers_as_from_its_own_blocks(site):
+    engine, chance = site.first, random.Random(1)
+
+    def call(method):
+        engine.open("/collective_rpc", {"method": method}).close()
+
+    def pause():
+        with engine.paused():
+            pass
+
+    events = [
+        lambda: engine.switch_to(chance.choice(site.steps[:-1])),
+        lambda: engine.reload(chance.choice(site.steps)),
+        lambda: call("negate_a_norm"),
+        lambda: call("spoil_the_next_reload") or engine.switch_to(site.steps[-1]),
+        pause,
+    ]
+    for happening in [*chance.sample(events, len(events)), *chance.choices(events, k=3), None]:
+        if happening is None or chance.random() < 0.5:
+            engine.switch_to(site.steps[-1])
+        during, after = prompt(None, 100), prompt(None, 100)
+        body = {"model": "model", "prompt": during, "max_tokens": 1000, "ignore_eos": True, "stream": True}
+        with engine.open("/v1/completions", body):  # Its client hangs up.
+            if happening:
+                happening()
+            engine.generate(after, tokens=1)
+        engine.forget()
+
+        for tokens in (during, after):
+            # The second comes from vLLM's own cache, so that it is rounded as any hit is.
+            _, own = (site.fresh.generate(tokens, tokens=4, cache_salt="own") for _ in range(2))
+            answer = site.fresh.generate(tokens, tokens=4)
+            assert answer.tokens == own.tokens
+    assert answer.cached_tokens == 96

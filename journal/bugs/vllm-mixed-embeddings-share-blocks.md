@@ -18,7 +18,7 @@
 
 **The rest of the kind.** Of a request's other fields, pictures, salts and adapters are hashed or bypass the cache. Token types reach only encoders, which have no cache.
 SGLang refuses `input_embeds` while it caches, and keeps requests with overridden embeddings out of its tree. In transformers, any unknown argument ends the sharing.
-A client's own `uuid` for a picture is taken at its word, as vLLM takes it.
+A client's own `uuid` for a picture was [a bug of its own](client-picture-uuid-is-trusted.md).
 
 **Test.** `test_keys_cover_where_embeddings_count_and_their_dtype`.
 

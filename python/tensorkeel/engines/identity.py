@@ -24,7 +24,7 @@ CHECKOUT_MARKER = "tensorkeel.json"
 # An engine's plugin ends its model's name for LMCache with this, and with its weights if it knows them.
 LMCACHE_MARK = "##tensorkeel-"
 LMCACHE_SPLIT = "##split-among-servers"
-"""Before that mark, it says that the engine's ranks are divided among several servers."""
+"""In place of that mark, it says that the engine's ranks are divided among several servers."""
 # Raise it when a release may have stored wrong blocks. Every adapter then misses its stored cache once.
 _GENERATION = 2
 _PROCESSOR_FILES = "*processor*.json"

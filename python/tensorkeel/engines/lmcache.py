@@ -42,7 +42,7 @@ class _Object(NamedTuple):
 
 
 class TensorkeelAdapter(L2AdapterInterface):
-    """Its options are ``socket``, ``timeout``, ``weights`` and ``no_lora``. The layer evicts for itself.
+    """Its options are ``socket``, ``timeout`` and ``weights``. The layer evicts for itself.
 
     A lookup fetches and pins what it finds, so a load that follows cannot miss. Of each model and group
     it finds the keys up to the first that is missing.
@@ -51,10 +51,10 @@ class TensorkeelAdapter(L2AdapterInterface):
     def __init__(self, options: Mapping[str, Any], l1_memory_desc: Any = None) -> None:
         super().__init__()
         self._layer = Layer.from_options(options)
-        # `weights` and `no_lora` let engines without our plugin share objects. Off because a false claim
-        # gives one model's objects to another: journal/bugs/lmcache-names.md. Set both only if no engine of
-        # this server has adapters, and change `weights` with each release. The gain was not measured.
-        self._weights, self._no_lora = options.get("weights"), options.get("no_lora") is True
+        # `weights` lets engines share objects whose weights come from no local file. Off because a name that
+        # outlives its contents gives one model's objects to another: journal/bugs/lmcache-names.md. Change
+        # it with each release. The gain was not measured.
+        self._weights = options.get("weights")
         self._stores, self._lookups, self._loads = _Tasks(), _Tasks(), _Tasks()
         self._lock = threading.Lock()
         self._pinned: dict[Any, _Object] = {}
@@ -238,9 +238,11 @@ class TensorkeelAdapter(L2AdapterInterface):
         if name.endswith(identity.LMCACHE_SPLIT):
             self._refuse(model, "ranks", 'Give each engine one server in "lmcache.mp.server_urls".')
             return None
-        if not weights or not (has_plugin or self._no_lora or model == _BENCH_MODEL):
-            advice = 'Install the wheel beside vLLM, or set "weights" and "no_lora".'
-            self._refuse(model, "weights or LoRA adapters", advice)
+        if not (has_plugin or model == _BENCH_MODEL):
+            self._refuse(model, "weights, LoRA adapters or ranks", "Install the wheel beside vLLM.")
+            return None
+        if not weights:
+            self._refuse(model, "weights", 'Name them with the option "weights".')
             return None
         return identity.namespace(
             "lmcache",

@@ -30,8 +30,7 @@ class Provenance:
         self._first = digest_of(model)
         self._names: dict[str, str] = {}
         """By their digests, the latest weights that our loader has given."""
-        self._tensors = set(_given.get(Path(folder), ()))
-        self._settings = identity.settings_at(folder) if self._tensors else None
+        self._loads = Loads(folder)
 
     def current(self, model: torch.nn.Module) -> str | None:
         """`FIRST`, the identity of a checkout's weights, or `None` if they are unknown."""
@@ -41,21 +40,43 @@ class Provenance:
 
     def begin_update(self) -> None:
         """The engine is about to read weights with its loader."""
-        _given.clear()
+        self._loads.begin()
 
     def end_update(self, model: torch.nn.Module) -> None:
         """The engine has loaded all that it has read, in the way in which it does at its start."""
         # With fewer tensors than at the start, the others would be those of some earlier version.
-        if len(_given) != 1 or not self._tensors or not self._tensors.issubset(*_given.values()):
+        if self._loads.lacks_tensors() or not (name := self._loads.version()):
             return
-        (folder,) = _given
-        name = identity.weights_at(folder)
-        # The engine keeps its first configuration, so it may differ from one that starts with this version.
-        if identity.settings_at(folder) != self._settings:
-            name = identity.digest([name, self._settings])
         if found := digest_of(model):
             self._names.pop(found, None)
             self._names = dict([*self._names.items(), (found, name)][-_REMEMBERED:])
+
+
+class Loads:
+    """What our loader gives a rank, which has just been loaded from ``folder``."""
+
+    def __init__(self, folder: StrPath) -> None:
+        self._tensors = set(_given.get(Path(folder), ()))
+        self.has_given_first = bool(self._tensors)
+        self._settings = identity.settings_at(folder) if self._tensors else None
+
+    def begin(self) -> None:
+        """The engine is about to read other weights."""
+        _given.clear()
+
+    def version(self) -> str | None:
+        """The identity of the checkout from which all tensors have come since, if there is one."""
+        if len(_given) != 1 or not self.has_given_first:
+            return None
+        (folder,) = _given
+        name = identity.weights_at(folder)
+        # The engine keeps its first configuration, so it may differ from one that starts with this version.
+        is_alike = identity.settings_at(folder) == self._settings
+        return name if is_alike else identity.digest([name, self._settings])
+
+    def lacks_tensors(self) -> bool:
+        """Whether the first version had others too. The model may never have used those."""
+        return bool(self._tensors.difference(*_given.values()))
 
 
 def noting(

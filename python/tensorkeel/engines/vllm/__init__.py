@@ -10,7 +10,7 @@ def register() -> None:
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
     from vllm.model_executor.model_loader import register_model_loader
 
-    from tensorkeel.engines.vllm import lmcache_salts, stamps, updates
+    from tensorkeel.engines.vllm import lmcache_salts, stamps
     from tensorkeel.engines.vllm.loader import TensorkeelLoader
 
     KVConnectorFactory.register_connector(
@@ -18,5 +18,4 @@ def register() -> None:
     )
     register_model_loader("tensorkeel")(TensorkeelLoader)
     stamps.install()
-    updates.install()
     lmcache_salts.install()

@@ -21,13 +21,13 @@ from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages, block_bytes
 from tensorkeel.engines.provenance import FIRST
-from tensorkeel.engines.vllm import embeddings, layout, loras, metrics, resets
+from tensorkeel.engines.vllm import embeddings, layout, media, metrics, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
 from tensorkeel.engines.vllm.scheduler import NAMESPACE_PARAM, Scheduler
-from tensorkeel.engines.vllm.updates import RankWeights, Standing
+from tensorkeel.engines.vllm.updates import Held, RankWeights, Standing, name_of
 from tensorkeel.engines.vllm.worker import Worker
 
 # Only loggers under vLLM's name show in its log.
@@ -69,6 +69,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._reported: bool | None = None
         self._begun: WeakSet[Any] = WeakSet()
         """The requests that have had pages."""
+        self._has_old_embeddings = False
         self._rank_weights: RankWeights | None = None
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
@@ -101,6 +102,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         timeout = float(self._kv_transfer_config.kv_connector_extra_config.get("timeout", DEFAULT_TIMEOUT_S))
         self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
         self._shared = FIRST
+        if config.model_config.multimodal_config and not media.are_named_by_contents(config):
+            logger.warning("tensorkeel: %s", media.UNNAMED)
+            self._scheduler.shares_media = False
         resets.install()
         embeddings.install()
         if not self._groups:
@@ -200,17 +204,22 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         standing = self.standing
         if not standing.is_doubted or standing.is_mixed or not self._groups:
             return
-        if standing.hear(on_workers("name_weights")):
+        held = on_workers("name_weights")
+        contents = "".join(it.contents for it in held)
+        if standing.hear([it.version and it.version + contents for it in held]):
             self._retire()
             self._scheduler.exclude(self._begun)
-            if not standing.has_pages:
-                reset_encoder()  # A reset of the pages leaves the embeddings of pictures.
+            self._has_old_embeddings = True
             if not standing.shared:
                 why = "vLLM's cache has not been reset" if standing.weights else "they are unknown"
                 logger.warning("tensorkeel: the weights have changed, and nothing is shared while %s", why)
-        if standing.shared and not self._shared:
-            self._shared = standing.shared
-            greetings = on_workers("move_worker", self._shared)
+        if self._has_old_embeddings and not standing.has_pages:
+            self._has_old_embeddings = False
+            reset_encoder()  # A reset of the pages leaves the embeddings of pictures.
+        if standing.shared and self._shared != (name := name_of(held)):
+            self._retire()
+            self._shared = name
+            greetings = on_workers("move_worker", name)
             self._scheduler.rejoin()
             self._greet(greetings)
 
@@ -249,8 +258,6 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         if not self._groups:
             return
         config, transfer = self._vllm_config, self._kv_transfer_config
-        if config.lora_config:
-            loras.install()
         rank = config.parallel_config.rank % config.parallel_config.world_size
         views = layout.page_views(self._kv_cache_config, kv_caches)
         processor = layout.processor(config)
@@ -271,7 +278,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks, engine=members[0].name
         )
         if weights:
-            self._rank_weights = RankWeights(config)
+            self._rank_weights = RankWeights.of_caller()
+            assert self._rank_weights, "only a worker registers its caches"
+            self._rank_weights.layer_options = transfer.kv_connector_extra_config
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         else:
             logger.warning(
@@ -285,10 +294,12 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         )
         self._greeting = Greeting(namespace if weights else None, self._worker.line.address)
 
-    def name_weights(self) -> str | None:
-        """What this rank has now: `FIRST`, their identity, or `None` if they are unknown."""
-        name = self._rank_weights.current() if self._rank_weights else None
-        return name if name == FIRST else layout.with_draft(self._vllm_config, name)
+    def name_weights(self) -> Held:
+        """What this rank had at the last look."""
+        held = self._rank_weights.held() if self._rank_weights else Held(None)
+        if held.version == FIRST:
+            return held
+        return held._replace(version=layout.with_draft(self._vllm_config, held.version))
 
     def move_worker(self, weights: str) -> Greeting:
         """All ranks move to the namespace of what `name_weights` gave on each."""
@@ -340,3 +351,5 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def shutdown(self) -> None:
         if self._worker:
             self._worker.close()
+        if self._rank_weights:
+            self._rank_weights.close()

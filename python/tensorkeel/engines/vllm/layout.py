@@ -5,7 +5,6 @@ from functools import partial
 from typing import Any
 
 import torch
-import vllm
 from vllm.v1.kv_cache_interface import FullAttentionSpec, MambaSpec, group_kernel_blocks, iter_layer_specs
 
 from tensorkeel.engines import identity
@@ -15,11 +14,6 @@ from tensorkeel.engines.vllm import stamps, variations
 _FORMATS_FROM_THE_FOLDER = frozenset(
     {"auto", "hf", "mistral", "pt", "npcache", "safetensors", "fastsafetensors", "instanttensor", "gguf"}
     | {"bitsandbytes", "sharded_state", "runai_streamer", "runai_streamer_sharded", "tensorkeel"}
-)
-# What vLLM's hash of a picture leaves out, although it decides the picture's embeddings.
-_MEDIA_SETTINGS = (
-    *("mm_processor_kwargs", "media_io_kwargs", "mm_device_do_normalize", "allow_missing_mm_embeddings"),
-    *("video_pruning_rate", "video_pruning_method", "mm_encoder_attn_dtype"),
 )
 # These keep each KV head where vLLM's shape of a page says. Others may treat a page as bytes of their own.
 _KERNELS_BY_HEAD = frozenset({"CPUAttentionBackendImpl", "FlashAttentionImpl", "TritonAttentionImpl"})
@@ -134,15 +128,10 @@ def namespaces(
     layers = [modules.get(name) for group in groups for name in group.layer_names]
     specs = [spec for group in groups for spec in iter_layer_specs(group.kv_cache_spec)]
     layout = {
-        "vllm": vllm.__version__,
-        "model": identity.model_settings(model.hf_config.to_dict()),
-        # A folder may hold several saves, and the format chooses among them.
-        "loader": [config.load_config.load_format, model.model_impl, model.code_revision],
-        "media": [processor, media_settings(model.multimodal_config)],
+        "media": [processor, encoder_scales(model.multimodal_config)],
         # Some rotary embeddings are chosen by it, before vLLM fits it to the memory.
         "max_model_len": [model.max_model_len, model.original_max_model_len == -1],
-        "quantization": [model.quantization, getattr(model, "quantization_config", None)],
-        "cache": [config.cache_config.cache_dtype, config.cache_config.kv_cache_layout],
+        "cache": config.cache_config.kv_cache_layout,
         "layers": [tensor.layers for tensor in cache_config.kv_cache_tensors],
         "shapes": [view.shape[1:] for group in views for view in group],
         "states": [[spec.shapes, spec.dtypes] for spec in specs if isinstance(spec, MambaSpec)],
@@ -169,11 +158,10 @@ def namespaces(
     )
 
 
-def media_settings(config: Any) -> list[object]:
-    if config is None:
-        return []
-    scales = config.mm_encoder_fp8_scale_path
-    return [scales and identity.weights_at(scales), *(getattr(config, name) for name in _MEDIA_SETTINGS)]
+def encoder_scales(config: Any) -> str | None:
+    """The identity of the file by which the encoder of pictures is quantized."""
+    scales = config and config.mm_encoder_fp8_scale_path
+    return identity.weights_at(scales) if scales else None
 
 
 def _kernel(layer: Any) -> str:

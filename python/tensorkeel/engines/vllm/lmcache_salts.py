@@ -9,18 +9,24 @@ import hashlib
 import os
 import platform
 import sys
+from collections import Counter
+from contextlib import suppress
 from functools import cache, wraps
 from typing import Any
 
 import torch
+from vllm.logger import init_logger
 
 from tensorkeel.engines import identity, tenants
-from tensorkeel.engines.vllm import embeddings
+from tensorkeel.engines.vllm import embeddings, loras, media
+from tensorkeel.engines.vllm.updates import RankWeights
 
 _LMCACHES = "lmcache.integration.vllm.lmcache_mp_connector"
 _VLLMS = "vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector"
 # LMCache reports a request within a few steps of its end.
 _MAX_ABORTED = 4096
+
+logger = init_logger("vllm.tensorkeel")
 
 
 def install() -> None:
@@ -48,7 +54,13 @@ def _complete(module: Any) -> None:
     connect, allocate = module.LMCacheMPConnector.__init__, module.LMCacheMPConnector.update_state_after_alloc
     # Where vLLM's module names LMCache's class, that is completed twice.
     leave = getattr(module.LMCacheMPConnector, "leave_shared_cache", lambda _: None)
+    pass_on_adapters = getattr(module.LMCacheMPConnector, "leave_adapters", lambda *_: None)
     engine, resets, numbers_media, reports_experts = os.urandom(16).hex(), 0, False, False
+    replacements: Counter[int] = Counter()
+
+    def era_of(request: Any) -> list[int]:
+        """Changes with the tensors by which the request would be computed."""
+        return [resets, replacements[request.lora_request.adapter_id] if request.lora_request else 0]
 
     @wraps(connect)
     def make_connector(self: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
@@ -57,6 +69,7 @@ def _complete(module: Any) -> None:
         nonlocal numbers_media, reports_experts
         watch_updates()
         embeddings.install()
+        RankWeights.of_caller()
         numbers_media |= _numbers_media(vllm_config)
         reports_experts |= bool(vllm_config.aux_output_config.enabled)
         connect(self, vllm_config, *arguments, **options)
@@ -64,7 +77,7 @@ def _complete(module: Any) -> None:
     @wraps(begin)
     def __init__(self: Any, request: Any) -> None:
         begin(self, request)
-        self.tensorkeel_resets = resets
+        self.tensorkeel_era = era_of(request)
         inputs = _embeddings(request)
         if request.mm_features and numbers_media:
             inputs.append(os.urandom(16).hex())
@@ -72,20 +85,28 @@ def _complete(module: Any) -> None:
             # vLLM's own copy of the connector hashes only their placeholders.
             inputs += [[one.identifier, one.mm_position.offset] for one in request.mm_features]
         if (lora := request.lora_request) or resets or inputs:
-            adapter = lora and [lora.adapter_id, lora.name, lora.path]
-            salt = identity.digest([engine, resets, adapter, inputs, request.cache_salt])
+            adapter = lora and [lora.adapter_id, lora.name, lora.path, loras.stamp_of(lora.path)]
+            salt = identity.digest([engine, self.tensorkeel_era, adapter, inputs, request.cache_salt])
             tenant = "" if tenants.is_malformed(request.cache_salt) else tenants.in_salt(request.cache_salt)
             self.cache_salt = salt if tenant is None else f"tenant:{tenant}:{salt}"
 
     def leave_shared_cache(self: Any) -> None:
         nonlocal resets
         resets += 1
+        logger.warning_once(
+            "tensorkeel: the weights may have changed, so until it restarts this engine shares nothing with "
+            "others through LMCache"
+        )
         for begun in self.request_trackers.values():
             begun.max_offload_tokens = 0  # It keeps the old salt, and will run on the new weights.
 
     def leave_and_pass_on(self: Any) -> None:
         leave_shared_cache(self)
         leave(self)
+
+    def leave_adapters(self: Any, numbers: set[int]) -> None:
+        replacements.update(numbers)
+        pass_on_adapters(self, numbers)
 
     @wraps(reset)
     def reset_cache(self: Any) -> Any:
@@ -102,7 +123,7 @@ def _complete(module: Any) -> None:
             return 0, False
         found = match(self, request, *arguments, **options)
         begun = self.request_trackers.get(request.request_id)
-        if found[0] and begun and begun.tensorkeel_resets != resets:
+        if found[0] and begun and begun.tensorkeel_era != era_of(request):
             return 0, False  # These are the old weights' objects. LMCache unlocks what is not loaded.
         if found[0] and reports_experts:
             return 0, False  # vLLM has no routing for tokens that it has not computed, and would end.
@@ -125,6 +146,7 @@ def _complete(module: Any) -> None:
 
     module.LMCacheMPConnector.update_state_after_alloc = update_state_after_alloc
     module.LMCacheMPConnector.leave_shared_cache = leave_and_pass_on
+    module.LMCacheMPConnector.leave_adapters = leave_adapters
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
     module.LMCacheMPConnector.__init__ = make_connector
     module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
@@ -181,8 +203,12 @@ def _report_once(connector: Any) -> None:
 
 def _numbers_media(config: Any) -> bool:
     """With both its caches off, vLLM names pictures by a counter that begins anew in each engine."""
-    media = config.model_config.multimodal_config
-    return bool(media and not media.mm_processor_cache_gb and not config.cache_config.enable_prefix_caching)
+    if not (settings := config.model_config.multimodal_config):
+        return False
+    if not media.are_named_by_contents(config):
+        logger.warning_once("tensorkeel: %s", media.UNNAMED)
+        return True
+    return not settings.mm_processor_cache_gb and not config.cache_config.enable_prefix_caching
 
 
 def _embeddings(request: Any) -> list[object]:
@@ -211,15 +237,16 @@ def _has_several_servers(config: Any) -> bool:
 def _mark(config: Any, cache_config: Any = None) -> str:
     from tensorkeel.engines.vllm import layout, stamps
 
-    # Each server numbers its ranks from 0, so different ranks' objects would have the same keys.
-    mark = (identity.LMCACHE_SPLIT if _has_several_servers(config) else "") + identity.LMCACHE_MARK
-    usual, variations = stamps.settings(config)
-    # The server's option may name the weights instead, and that says nothing of this engine's GPU.
-    unknown = (f"##{identity.digest(variations)}" if variations else "") + mark
-    try:
-        media = [layout.processor(config), layout.media_settings(config.model_config.multimodal_config)]
+    variations = stamps.settings(config)
+    settings: list[object] = [variations, _arrangement(config, cache_config, variations)]
+    weights = None
+    with suppress(OSError, ValueError):
+        settings += [layout.processor(config), layout.encoder_scales(config.model_config.multimodal_config)]
         weights = layout.weights(config)
-    except (OSError, ValueError):
-        return unknown
-    settings = [usual, media, *_arrangement(config, cache_config, variations), *variations.items()]
-    return mark + identity.digest([weights, settings]) if weights else unknown
+    name = identity.digest([weights, settings])
+    if _has_several_servers(config):
+        # Each numbers its ranks from 0, so different ranks' objects would have the same keys. Without our
+        # mark, no release of the adapter takes them. The servers' own memory still goes by this name.
+        return f"##{name}{identity.LMCACHE_SPLIT}"
+    # The server's option may name the weights instead, and that says nothing of this engine's settings.
+    return identity.LMCACHE_MARK + name if weights else f"##{name}{identity.LMCACHE_MARK}"

@@ -15,6 +15,7 @@ import tensorkeel as tk
 from tensorkeel.engines.checkout import indexed_shards, open_weights, tensor_entries
 from tensorkeel.engines.provenance import noting
 from tensorkeel.engines.tensors import detach_kept, private_tensors
+from tensorkeel.engines.vllm import reloads
 
 
 class TensorkeelLoader(DefaultModelLoader):
@@ -24,6 +25,7 @@ class TensorkeelLoader(DefaultModelLoader):
 
     def load_weights(self, model: Any, model_config: Any) -> None:
         self._config_format = model_config.config_format
+        reloads.before_first_load(model)
         super().load_weights(model, model_config)
         detach_kept()
 

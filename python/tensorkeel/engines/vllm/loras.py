@@ -2,13 +2,19 @@
 
 vLLM reads an adapter's files lazily, and again after an eviction, and keeps its old blocks meanwhile. So an
 adapter has a digest only from its first load on, and only while every load has read the same files.
+
+A worker keeps adapters by number. So a request is computed with whatever was last loaded under its number.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache, wraps
-from typing import Any
+from typing import Any, NamedTuple
 
 from tensorkeel.engines import identity
+
+Name = tuple[str, str]
+Use = tuple[int, Name]
 
 _CONFIG = "adapter_config.json"
 _SETTINGS = (
@@ -30,7 +36,7 @@ class Lora:
 
     def key_prefix(self) -> bytes | None:
         """What the keys of its blocks begin with, or `None` if it shares none. It may read the files."""
-        if self.is_mixed or identity.stamp(self.path, config=_CONFIG) != self.stamp:
+        if self.is_mixed or stamp_of(self.path) != self.stamp:
             return None
         try:
             self._weights = self._weights or identity.weights_since(self.stamp, self.path, config=_CONFIG)
@@ -39,13 +45,46 @@ class Lora:
         return bytes.fromhex(identity.digest([self._weights, self.settings])) if self._weights else None
 
 
-loaded: dict[tuple[str, str], Lora] = {}
-"""By `name_of`."""
+class _Held(NamedTuple):
+    name: Name
+    path: str
+    stamp: str
+    settings: list[object]
 
 
-def name_of(request: Any) -> tuple[str, str]:
+loaded: dict[Name, Lora] = {}
+_held: dict[int, _Held] = {}
+"""What was last loaded under each number."""
+_replaced: set[int] = set()
+
+
+def name_of(request: Any) -> Name:
     """What vLLM's hashes cover of a `LoRARequest`."""
     return request.lora_name, request.lora_path
+
+
+def use_of(request: Any) -> Use:
+    return request.lora_int_id, name_of(request)
+
+
+def stamp_of(path: str) -> str:
+    """Changes whenever an adapter's files do."""
+    return identity.stamp(path, config=_CONFIG)
+
+
+def note_step(uses: Iterable[Use]) -> None:
+    """A step has computed pages for these. They stay in vLLM's cache, whichever tensors it has used."""
+    for number, name in uses:
+        if number not in _held or _held[number].name != name:
+            loaded.setdefault(name, Lora(name[1], "", [])).is_mixed = True
+
+
+def take_replaced(reads_files: bool) -> frozenset[int]:
+    """The numbers that have got other tensors since the last call, or will if their files are read again."""
+    touched = {number for number, it in _held.items() if reads_files and stamp_of(it.path) != it.stamp}
+    numbers = frozenset(_replaced | touched)
+    _replaced.clear()
+    return numbers
 
 
 @cache
@@ -60,10 +99,19 @@ def install() -> None:
     def load_and_note(manager: Any, request: Any) -> Any:
         path = get_adapter_absolute_path(request.lora_path)
         settings = [request.is_3d_lora_weight, *(getattr(manager.lora_config, name) for name in _SETTINGS)]
-        stamp, adapter = identity.stamp(path, config=_CONFIG), load(manager, request)
+        stamp, adapter = stamp_of(path), load(manager, request)
         first = loaded.setdefault(name_of(request), Lora(path, stamp, settings))
-        is_same = first.stamp == stamp == identity.stamp(path, config=_CONFIG) and first.settings == settings
+        is_same = first.stamp == stamp == stamp_of(path) and first.settings == settings
         first.is_mixed |= not is_same
+        number, name = use_of(request)
+        if manager.lora_config.enable_tower_connector_lora:
+            # vLLM keeps the embeddings of pictures by the adapter's name alone.
+            for namesake in (it for it in loaded if it[0] == name[0] and it != name):
+                first.is_mixed = loaded[namesake].is_mixed = True
+        held = _Held(name, path, stamp, settings)
+        if _held.get(number, held) != held:
+            _replaced.add(number)
+        _held[number] = held
         return adapter
 
     WorkerLoRAManager._load_adapter = load_and_note

@@ -69,6 +69,8 @@ class Orders(KVConnectorMetadata):
     saves: list[Save] = field(default_factory=list)
     ended: list[int] = field(default_factory=list)
     """Tickets of which nothing more will be heard."""
+    adapters: set[tuple[int, tuple[str, str]]] = field(default_factory=set)
+    """The number, name and path of those that this step's requests ask for."""
     finds_sent_ahead: int = 0
     """How many have gone by `lines` so far."""
 

@@ -2,7 +2,7 @@
 
 vLLM admits a load only beside the room that it keeps for `_inflight_prefills`, and serves nobody else while
 the first of `kv_holding_waiting` does not fit. It leaves a request in both when its load has come to nothing.
-The next load of that request would have to fit beside its own room, and might stand before one that has pages.
+Its next load would have to fit beside its own room, and might stand before a request that has pages.
 """
 
 from typing import Any

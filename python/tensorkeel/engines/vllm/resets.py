@@ -1,138 +1,111 @@
-"""Has a reset of vLLM's prefix cache wait for our loads and saves.
+"""Wraps the calls of vLLM's core that a connector must hear of, and is not told about.
 
 vLLM refuses a reset while any page is held, and asks a connector only afterwards. Its own cache would then
 keep the blocks of the old weights. Our pages are freed by the reports of later steps, and an engine in its
 caller's process makes none. So the reset is wrapped, and asks the workers itself.
 
-vLLM does not tell a connector when it changes its weights, so all calls that may do so are wrapped too.
+So are steps, and all calls that may change the weights, for the `Follower`.
 """
 
 from collections.abc import Callable
 from functools import cache, partial, wraps
 from typing import Any
 
-from vllm.distributed.kv_transfer import get_kv_transfer_group
-
 from tensorkeel.engines.vllm import queues
+from tensorkeel.engines.vllm.follower import Follower, on_workers, ours, sharing
 
 _UPDATES = ("reload_weights", "start_weight_update", "update_weights")
+
+Call = Callable[..., Any]
 
 
 @cache
 def install() -> None:
-    """Call it in the scheduler's process."""
+    """Call it in the scheduler's process, before the core has chosen its way to step."""
     from vllm.v1.engine.core import EngineCore
 
-    reset = EngineCore.reset_prefix_cache
+    def wrapped(call: Call, wrapper: Call) -> Call:
+        return wraps(call)(lambda *arguments, **options: wrapper(call, *arguments, **options))
 
-    @wraps(reset)
-    def reset_prefix_cache(core: Any, *arguments: Any, **options: Any) -> Any:
-        _doubt_weights(core)
-        if succeeded := settle_and_reset(core, *arguments, **options):
-            for connector in _ours(core.scheduler.connector):
-                connector.standing.note_reset()
-        return succeeded
-
-    def settle_and_reset(
-        core: Any, reset_running_requests: bool = False, reset_connector: bool = False
-    ) -> Any:
-        if getattr(core, "tensorkeel_was_updated", False):
-            _before_update(core)  # LMCache has stored the old weights' pages that vLLM has kept until now.
-        scheduler = core.scheduler
-        connectors = _ours(scheduler.connector)
-        # Otherwise it is refused with or without us, and waiting would only hold up those requests.
-        if not connectors or (scheduler.running and not reset_running_requests):
-            return reset(core, reset_running_requests, reset_connector)
-        for index, connector in enumerate(connectors):
-            if reset_connector:
-                connector.reset_cache()  # vLLM does not get that far if its own reset raises.
-            connector.settle(partial(_on_workers, core, index, "settle_worker"))
-        queues.undo_loads(scheduler, connectors)
-        # vLLM keeps the pages of steps under way from a connector's loads. The workers are past those steps.
-        while scheduler.deferred_frees:
-            scheduler.kv_cache_manager.block_pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
-        defers, scheduler.defer_block_free = scheduler.defer_block_free, False
-        try:
-            return reset(core, reset_running_requests, reset_connector)
-        finally:
-            scheduler.defer_block_free = defers
-
-    call, name = EngineCore.collective_rpc, EngineCore.set_weight_version
-
-    @wraps(call)
-    def collective_rpc(core: Any, method: Any, *arguments: Any, **options: Any) -> Any:
-        _doubt_weights(core)
-        if method in _UPDATES:
-            _before_update(core)
-        return call(core, method, *arguments, **options)
-
-    @wraps(name)
-    def set_weight_version(core: Any, *arguments: Any, **options: Any) -> Any:
-        _doubt_weights(core)
-        _before_update(core)
-        return name(core, *arguments, **options)
-
-    resume = EngineCore.resume_scheduler
-
-    @wraps(resume)
-    def resume_scheduler(core: Any) -> None:
-        _doubt_weights(core)
-        _follow_weights(core)
-        resume(core)
-
-    EngineCore.reset_prefix_cache, EngineCore.resume_scheduler = reset_prefix_cache, resume_scheduler
-    EngineCore.collective_rpc, EngineCore.set_weight_version = collective_rpc, set_weight_version
-    EngineCore.step = _prepared(EngineCore.step)
-    EngineCore.step_with_batch_queue = _prepared(EngineCore.step_with_batch_queue)
+    wrappers: dict[str, Call] = {
+        "reset_prefix_cache": _reset,
+        "collective_rpc": _call_workers,
+        "set_weight_version": _name_weights,
+        "resume_scheduler": _resume,
+        "add_request": _add_request,
+        "add_lora": _change_adapters,
+        "remove_lora": _change_adapters,
+        "step": _step,
+        "step_with_batch_queue": _step,
+    }
+    for name, wrapper in wrappers.items():
+        setattr(EngineCore, name, wrapped(getattr(EngineCore, name), wrapper))
 
 
-def _prepared(step: Callable[[Any], Any]) -> Callable[[Any], Any]:
-    @wraps(step)
-    def prepare_and_step(core: Any) -> Any:
-        if _ours(core.scheduler.connector, "leave_shared_cache"):
-            queues.requeue(core.scheduler)
-        return step(core)
-
-    return prepare_and_step
+def _reset(reset: Call, core: Any, *arguments: Any, **options: Any) -> Any:
+    Follower.of(core).before_reset(core)
+    if succeeded := _settle_and_reset(reset, core, *arguments, **options):
+        Follower.of(core).after_reset(core)
+    return succeeded
 
 
-def _doubt_weights(core: Any) -> None:
-    """Has the ranks asked for their weights before the next step."""
-    scheduler, connectors = core.scheduler, _ours(core.scheduler.connector)
-    for connector in connectors:
-        connector.standing.is_doubted = True
-    if not connectors or getattr(core, "tensorkeel_follows_weights", False):
-        return
-    schedule = scheduler.schedule
-
-    def follow_and_schedule(*arguments: Any, **options: Any) -> Any:
-        _follow_weights(core)
-        return schedule(*arguments, **options)
-
-    scheduler.schedule, core.tensorkeel_follows_weights = follow_and_schedule, True
-
-
-def _follow_weights(core: Any) -> None:
-    # Its parameters may have no memory then, and it computes nothing.
-    if not core.model_executor.is_sleeping:
-        for index, connector in enumerate(_ours(core.scheduler.connector)):
-            connector.follow_weights(partial(_on_workers, core, index), core.reset_encoder_cache)
-
-
-def _before_update(core: Any) -> None:
-    core.tensorkeel_was_updated = True
-    for connector in _ours(core.scheduler.connector, "leave_shared_cache"):
-        connector.leave_shared_cache()
+def _settle_and_reset(
+    reset: Call, core: Any, reset_running_requests: bool = False, reset_connector: bool = False
+) -> Any:
+    scheduler = core.scheduler
+    connectors = ours(scheduler.connector)
+    # Otherwise it is refused with or without us, and waiting would only hold up those requests.
+    if not connectors or (scheduler.running and not reset_running_requests):
+        return reset(core, reset_running_requests, reset_connector)
+    for index, connector in enumerate(connectors):
+        if reset_connector:
+            connector.reset_cache()  # vLLM does not get that far if its own reset raises.
+        connector.settle(partial(on_workers, core, index, "settle_worker"))
+    queues.undo_loads(scheduler, connectors)
+    # vLLM keeps the pages of steps under way from a connector's loads. The workers are past those steps.
+    while scheduler.deferred_frees:
+        scheduler.kv_cache_manager.block_pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
+    defers, scheduler.defer_block_free = scheduler.defer_block_free, False
+    try:
+        return reset(core, reset_running_requests, reset_connector)
+    finally:
+        scheduler.defer_block_free = defers
 
 
-def _on_workers(core: Any, index: int, method: str, *arguments: object) -> list[Any]:
-    return list(core.model_executor.collective_rpc(_in_worker, args=(index, method, *arguments)))
+def _call_workers(call: Call, core: Any, method: Any, *arguments: Any, **options: Any) -> Any:
+    Follower.of(core).doubt()
+    if method in _UPDATES:
+        Follower.of(core).before_update(core)
+    return call(core, method, *arguments, **options)
 
 
-def _in_worker(worker: Any, index: int, method: str, *arguments: object) -> Any:
-    return getattr(_ours(get_kv_transfer_group())[index], method)(*arguments)
+def _name_weights(name: Call, core: Any, *arguments: Any, **options: Any) -> Any:
+    Follower.of(core).doubt()
+    Follower.of(core).before_update(core)
+    return name(core, *arguments, **options)
 
 
-def _ours(connector: Any, method: str = "settle_worker") -> list[Any]:
-    """vLLM's `MultiConnector` holds several."""
-    return [one for one in getattr(connector, "_connectors", [connector]) if hasattr(one, method)]
+def _resume(resume: Call, core: Any) -> None:
+    Follower.of(core).doubt()
+    Follower.of(core).look(core)
+    resume(core)
+
+
+def _add_request(add: Call, core: Any, *arguments: Any, **options: Any) -> Any:
+    Follower.of(core).has_new_request = True
+    return add(core, *arguments, **options)
+
+
+def _change_adapters(change: Call, core: Any, *arguments: Any, **options: Any) -> Any:
+    outcome = change(core, *arguments, **options)
+    Follower.of(core).look(core)
+    return outcome
+
+
+def _step(step: Call, core: Any) -> Any:
+    from vllm.v1.engine.core import EngineCoreProc
+
+    if sharing(core):
+        Follower.of(core).before_step(core, is_in_callers_process=not isinstance(core, EngineCoreProc))
+        queues.requeue(core.scheduler)
+    return step(core)

@@ -64,6 +64,7 @@ class Scheduler:
         self.namespace_digest: str | None = None
         """Equal among engines that share blocks. It is known once the workers have started."""
         self.lines: Lines | None = None
+        self.shares_media = True
         self._patience = PATIENCE_S
         self._awaited: set[int] = set()
         """The tickets whose answers the coming step waits for."""
@@ -72,6 +73,8 @@ class Scheduler:
         self._tickets, self._save_numbers = count(), count()
         self._queued: dict[str, Any] = {}
         self._turned_away: dict[str, float] = {}
+        self._adapters: dict[str, loras.Use] = {}
+        """Of all requests with pages. Even one that shares nothing leaves those in vLLM's own cache."""
         self._stays: dict[str, _Stay] = {}
         self._waiting: dict[int, _Stay] = {}
         self._saving: dict[int, _Saving] = {}
@@ -129,6 +132,8 @@ class Scheduler:
 
     def allocated(self, request: Any, pages: Sequence[list[int]], external_tokens: int) -> None:
         """vLLM has made room for the request, and expects ``external_tokens`` to be loaded."""
+        if request.lora_request:
+            self._adapters[request.request_id] = loras.use_of(request.lora_request)
         self._queued.pop(request.request_id, None)
         self._turned_away.pop(request.request_id, None)
         stay = self._stays.get(request.request_id)
@@ -147,6 +152,7 @@ class Scheduler:
 
     def finished(self, request: Any) -> bool:
         """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
+        self._adapters.pop(request.request_id, None)
         stay = self._stays.get(request.request_id)
         # vLLM counts tokens as computed while they are still being loaded.
         if stay and stay.has_run:
@@ -159,6 +165,8 @@ class Scheduler:
     def orders(self, scheduled_tokens: dict[str, int]) -> Orders:
         """What the workers are to do around a step that computes so many tokens of each request."""
         for request_id, tokens in scheduled_tokens.items():
+            if adapter := self._adapters.get(request_id):
+                self._orders.adapters.add(adapter)
             if stay := self._stays.get(request_id):
                 stay.has_run = True
                 self._save(stay, stay.request.num_computed_tokens + tokens)
@@ -231,7 +239,7 @@ class Scheduler:
     def _may_share(self, request: Any) -> bool:
         if self._retired or request in self._spanning or tenants.is_malformed(request.cache_salt):
             return False
-        return not request.skip_reading_prefix_cache
+        return not request.skip_reading_prefix_cache and (self.shares_media or not request.mm_features)
 
     def _may_save(self, stay: _Stay) -> bool:
         # A rank that can save would wait for one that cannot.

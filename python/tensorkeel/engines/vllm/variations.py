@@ -1,23 +1,21 @@
-"""Unusual settings that change what a cached byte means, for our namespaces and for LMCache's names.
+"""What changes the meaning of a cached byte, for our namespaces and for LMCache's names.
 
-Each is named only where it applies. An engine that has none of them keeps its name, and so its stored cache.
+That is all of `settings`, and those that count only in some engines or in part.
 """
 
 from collections.abc import Sequence
 from typing import Any
 
+import torch
+import vllm
 from vllm import envs
 from vllm.platforms import current_platform
 from vllm.v1.kv_cache_interface import AttentionSpec
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.vllm import settings
 
 _PLAIN_CACHES = (None, "auto", "float16", "bfloat16")
-# The first rearranges a page within the same kernel, and the others quantize the model while it loads.
-_VARIABLES = (
-    *("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "VLLM_MARLIN_INPUT_DTYPE"),
-    *("VLLM_HUMMING_ONLINE_QUANT_CONFIG", "VLLM_HUMMING_INPUT_QUANT_CONFIG"),
-)
 # These decide only how quickly the same tensors are read.
 _LOADER_TUNING = frozenset(
     {"enable_multithread_load", "num_threads", "enable_weights_track"}
@@ -30,18 +28,29 @@ def of(config: Any, specs: Sequence[Any] = ()) -> dict[str, object]:
     """``specs`` are those of a worker's layers, which a model may quantize without being asked."""
     model, loader = config.model_config, config.load_config.model_loader_extra_config
     has_bytes = any(isinstance(spec, AttentionSpec) and spec.dtype.itemsize == 1 for spec in specs)
-    indexer, videos = config.attention_config.indexer_kv_dtype, envs.VLLM_VIDEO_LOADER_BACKEND
-    return identity.present(
+    return settings.in_effect(config) | identity.present(
+        vllm=vllm.__version__,
+        model=identity.model_settings(model.hf_config.to_dict()),
         device=(has_bytes or is_quantized(config)) and _device(),
-        unquantized_layers=sorted(config.cache_config.kv_cache_dtype_skip_layers),
-        indexer=indexer != "auto" and indexer,
-        classes=model.model_class_overrides,
         loader_options=isinstance(loader, dict) and {it: loader[it] for it in loader.keys() - _LOADER_TUNING},
-        variables=identity.present(**{name: getattr(envs, name) for name in _VARIABLES}),
-        # vLLM hashes a video's file, and this chooses its frames.
-        videos=model.multimodal_config and videos != "opencv" and videos,
-        platform_options=current_platform.is_out_of_tree() and config.additional_config,
         draft=_draft(config),
+    )
+
+
+def of_tensors(config: Any) -> str:
+    """What decides how a worker divides and arranges its weights."""
+    parallel = config.parallel_config
+    shares = [parallel.tensor_parallel_size, parallel.world_size, envs.VLLM_PP_LAYER_PARTITION]
+    if config.model_config.is_moe:
+        shares += [parallel.enable_expert_parallel, parallel.data_parallel_size, parallel.data_parallel_rank]
+        shares += [parallel.expert_placement_strategy, parallel.eplb_config.num_redundant_experts]
+    kernels = [
+        config.kernel_config,
+        _device(),
+        torch.cpu.get_capabilities() if current_platform.is_cpu() else 0,
+    ]
+    return identity.digest(
+        [of(config), config.model_config.max_model_len, bool(config.lora_config), shares, kernels]
     )
 
 
@@ -62,8 +71,6 @@ def without_pages(config: Any) -> dict[str, object]:
         contexts=contexts != [1, 1] and contexts,
         states=model.is_hybrid
         and [cache.mamba_cache_dtype, cache.mamba_ssm_cache_dtype, envs.VLLM_SSM_CONV_STATE_LAYOUT],
-        online_quantization=model.quantization_config,
-        no_window=model.disable_sliding_window,
     )
 
 

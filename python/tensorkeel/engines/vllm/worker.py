@@ -96,6 +96,7 @@ class Worker:
     def finish(self, orders: Orders) -> None:
         """Starts saves. The step's computation has been queued on the device."""
         self.line.catch_up(orders.finds_sent_ahead)
+        loras.note_step(orders.adapters)
         for save in orders.saves:
             stay = self._stays[save.ticket]
             # This step may have loaded the adapter again.

@@ -1,0 +1,71 @@
+"""An engine that has switched goes by the tensors that it holds, and not by those that it was given."""
+
+import shutil
+from types import SimpleNamespace
+
+import pytest
+import torch
+from harness.models import GPT_OSS, TINY, TINY_RETRAINED
+from harness.process import running, until
+from harness.vllm_server import Vllm, connector
+from safetensors.torch import load_file, save_file
+from support import cluster_of, prompt
+from tensorkeel.engines.checkout import checkout
+from test_vllm_training import ALARM, WHOLE, stored_by
+
+UNUSED = {"model.layers.0.self_attn.rotary_emb.inv_freq": torch.ones(32)}
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with cluster_of(2) as cluster:
+        client = cluster.connect(0)
+
+        def version(name, model, change=dict):
+            folder = shutil.copytree(model, tmp_path_factory.mktemp(name), dirs_exist_ok=True)
+            save_file(change(load_file(model / "model.safetensors")), folder / "model.safetensors")
+            client.publish("reloaded", name, folder, timeout=300)
+            return checkout(client, "reloaded", name)
+
+        def engine(folder, host=0):
+            return Vllm(folder, cluster.socket(host), ["--load-format", "tensorkeel", *connector()])
+
+        folders = version("released", TINY, lambda it: it | UNUSED), version("experts", GPT_OSS)
+        with running(*map(engine, folders)) as (plain, lossy):
+            yield SimpleNamespace(version=version, engine=engine, plain=plain, lossy=lossy)
+
+
+def test_an_engine_whose_reload_leaves_the_experts_old_says_so_and_shares_nothing(site):
+    assert site.lossy.generate(stored_by(site.lossy)[0]).cached_tokens == WHOLE
+
+    site.lossy.switch_to(site.version("trained", GPT_OSS, lambda it: {name: -it[name] for name in it}))
+
+    assert site.lossy.generate(stored_by(site.lossy)[0]).cached_tokens == 0
+    until(lambda: ALARM in site.lossy.log and site.lossy.metric("tensorkeel_sharing") == 0)
+
+
+def test_a_tensor_that_was_never_used_is_not_missed_and_a_later_engine_is_joined(site):
+    site.plain.switch_to(folder := site.version("whole", TINY_RETRAINED))
+    assert site.plain.generate(stored_by(site.plain)[0]).cached_tokens == WHOLE
+
+    with running(site.engine(folder, host=1)) as (fresh,):
+        until(
+            lambda: site.plain.generate([100], tokens=1) and {*fresh.namespaces} <= {*site.plain.namespaces}
+        )
+        tokens, expected = stored_by(fresh)
+        answer = site.plain.generate(tokens)
+
+    assert (answer.tokens, answer.cached_tokens) == (expected, WHOLE)
+    assert ALARM not in site.plain.log
+
+
+def test_a_third_of_a_fused_tensor_is_missed(site):
+    def without_keys(tensors):
+        return {name: it for name, it in tensors.items() if name != "model.layers.3.self_attn.k_proj.weight"}
+
+    site.plain.switch_to(site.version("gap", TINY, without_keys))
+
+    until(lambda: ALARM in site.plain.log)
+    site.plain.generate(tokens := prompt("gap"), tokens=1)
+    site.plain.forget()
+    assert site.plain.generate(tokens, tokens=1).cached_tokens == 0

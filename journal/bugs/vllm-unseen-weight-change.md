@@ -1,0 +1,15 @@
+# vLLM went on sharing after a trainer had changed its weights
+
+**How it showed.** A trainer wrote to the model in its own process, or through a worker extension with LMCache as the connector. An engine that nobody had touched then gave wrong tokens.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** The weights were examined only after a reset, a resume or a call to the workers, and only for our own connector.
+
+**Fix.** One `Follower` serves both connectors. It also has the ranks take a cheap look (`fingerprints.Watch`) between steps: before each where the engine is in its caller's process, and otherwise for new requests and at intervals.
+
+**Test.** `test_a_trainer_resets_sleeps_and_gets_the_tokens_of_its_new_weights` writes a row and one number through `.data`. Also `test_a_change_that_comes_with_no_call_at_all_is_seen_before_the_next_request` and `test_weights_that_a_trainer_s_own_call_has_changed_get_no_object_of_the_earlier_ones`.
+
+**Cost.** An idle server's request waits for one look. A busy server spends about 2% of its time on them. An engine in its caller's process looks before every step. None of this was measured on a GPU.
+
+**Left.** A thread or another process that writes while a server steps is seen late. Parameters, buffers, hooks and the layers' own floats are watched. A patched class or a kernel's own state is not: `known_issues/vllm-misses-some-changes-of-a-model.py`.
