@@ -113,7 +113,8 @@ class Client(ClientHandle):
     def prune(self, model: str, *, keep_last: int, timeout: float | None = None) -> list[str]:
         """Deletes the versions that were saved before the last ``keep_last``, and returns their names.
 
-        It spares those that an alias names, and those that are open or rolled out on a node that answers.
+        It spares those that an alias names, and those that any node may have open or rolled out.
+        Versions that are lost or out of reach are neither counted nor deleted.
         """
         return self._native.prune(model, keep_last, timeout).wait()
 

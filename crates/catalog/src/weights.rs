@@ -3,12 +3,12 @@
 //! A model and its uploads change together. Every write of a placement group also rewrites its upload, unchanged, so the
 //! small upload records are all that holders watch. Nodes that hold nothing watch nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::Stream;
-use tensorkeel_core::Member;
 use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadId, UploadState};
+use tensorkeel_core::{Incarnation, Member, Name};
 
 use crate::backup::under;
 use crate::etcd::kv::{Compare, Op, Txn};
@@ -105,6 +105,22 @@ impl Catalog {
         let census = self.census_in(&records)?;
         let census = census.ok_or_else(|| CatalogError::Unavailable("etcd holds no cluster".into()))?;
         Ok((shipments.into_values().collect(), census))
+    }
+
+    /// Lists those of `names` as [absent](Census::absent) that are no members, if any version is saved.
+    pub async fn note_absent(&self, names: &BTreeSet<Name>) -> Result<()> {
+        let census = self.census().await?;
+        let known = census.into_iter().flat_map(|it| it.members.into_iter().chain(it.absent));
+        let unknown = names - &known.map(|member| member.name).collect();
+        if unknown.is_empty() || self.saved_shipments(None).await?.0.is_empty() {
+            return Ok(());
+        }
+        for member in unknown.into_iter().map(|name| Member::new(name, Incarnation(1), String::new())) {
+            let is_no_member = Compare::modified_at(self.keys.member(member.id.key), 0);
+            let note = Op::put(self.keys.absent(member.id.key), encode(&member));
+            self.transact(vec![Txn::when([is_no_member], [note], []).into()]).await?;
+        }
+        Ok(())
     }
 
     /// Replaces a model's record and writes `uploads`, if the record is still `before` and each of `holders` was

@@ -16,23 +16,23 @@ const RACES: u32 = 64;
 impl Client {
     /// Deletes the saved versions before the last `keep_last`, oldest first, and returns them.
     ///
-    /// It spares those that an alias names, and those that are open or rolled out on a node that answers. Lost
-    /// versions are neither counted nor deleted. The timeout applies to each step.
+    /// It spares those that an alias names, and those that any node has, or may have, open or rolled out. A version of
+    /// which no running host shows some file is neither counted nor deleted. After a timeout, a repeat does the rest.
     pub async fn prune(&self, model: &str, keep_last: NonZeroU32) -> Result<Vec<VersionName>> {
         let (name, mut deleted, mut races): (ModelName, _, _) = (model.parse()?, Vec::new(), 0);
+        let client = self.for_one_call();
         'reading: while races < RACES {
             races += 1;
-            // These may be slow, so the record is read after them.
-            let (lost, in_use) = futures::try_join!(self.lost_versions(), self.in_use(&name, None))?;
-            let model = self.models().await?.remove(&name);
-            let mut model = model.ok_or_else(|| Error::Miss(format!("there is no model called {name}")))?;
-            model.versions.retain(|_, upload| !lost.contains(upload));
-            let unused = model.superseded(keep_last).into_iter().filter(|it| !in_use.contains(it));
+            let question = Request::Weights(WeightsRequest::Prunable(name.clone(), keep_last));
+            let (generation, unused) = answered!(
+                client.call(question, Effect::Reads).await?,
+                Response::Weights(WeightsResponse::Prunable(generation, unused)) => (generation, unused)
+            )?;
             // Each deletion applies only if nothing but the one before it has changed the model.
-            for (version, generation) in unused.zip((model.generation..).map(Some)) {
+            for (version, generation) in unused.into_iter().zip((generation..).map(Some)) {
                 let delete =
                     ModelsRequest::Delete { model: name.clone(), version: version.clone(), generation };
-                match self.call(Request::Models(delete), Effect::Writes).await {
+                match client.call(Request::Models(delete), Effect::Writes).await {
                     Ok(Response::Generation(_)) | Err(Error::Miss(_) | Error::Conflict(_)) => {
                         continue 'reading;
                     }
@@ -54,7 +54,7 @@ impl Client {
         nodes: &[Name],
     ) -> Result<Vec<Rollout>> {
         let name = model.parse()?;
-        let (mut models, in_use) = futures::try_join!(self.models(), self.in_use(&name, Some(nodes)))?;
+        let (mut models, in_use) = futures::try_join!(self.models(), self.in_use(&name, nodes))?;
         let mut record = models.remove(&name).unwrap_or_default();
         record.versions.retain(|version, _| in_use.contains(version));
         // It may be an old version to which the nodes go back.
@@ -66,8 +66,8 @@ impl Client {
         Ok(withdrawals)
     }
 
-    async fn in_use(&self, model: &ModelName, nodes: Option<&[Name]>) -> Result<BTreeSet<VersionName>> {
-        let request = WeightsRequest::InUse(model.clone(), nodes.map(<[_]>::to_vec));
+    async fn in_use(&self, model: &ModelName, nodes: &[Name]) -> Result<BTreeSet<VersionName>> {
+        let request = WeightsRequest::InUse(model.clone(), nodes.to_vec());
         let response = self.call(Request::Weights(request), Effect::Reads).await?;
         answered!(response, Response::Weights(WeightsResponse::InUse(versions)) => versions)
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::{io, thread};
 
 use tensorkeel_catalog::Catalog;
-use tensorkeel_core::Protocol;
 use tensorkeel_core::engine::Welcome;
+use tensorkeel_core::{Protocol, Slot};
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::directory::{HEDGE, Settings};
 use tensorkeel_transport::{Listener, Security};
@@ -27,7 +27,7 @@ use crate::key_lists::KeyLists;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::ranks::Ranks;
 use crate::rdma::Cards;
-use crate::saves::{Disk, LastCopies, Saves, Writers};
+use crate::saves::{Disk, LastCopies, Roster, Saves, Writers};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
 use crate::store::{Memory, Store, Watches};
@@ -108,6 +108,7 @@ async fn serve(
     let limit_bytes = config.cache_disk.as_ref().map_or(0, CacheDisk::checkpoint_bytes);
     let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key, limit_bytes);
     let found = saved.checkpoints_for(&checkpoint_file);
+    Roster::report(&config.data_dir, joined.cluster, &catalog).await?;
     let updates = membership::catch_up(&catalog, &joined).await?;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
@@ -138,6 +139,11 @@ async fn serve(
     let writers = Writers::start(links.clone(), directory.clone(), clock);
     let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), writers, members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
+    spawn_local(Roster::keep(saves.clone(), config.data_dir.clone(), joined.cluster));
+    let known = directory.clone();
+    let owns_first_shard =
+        move || known.machine().topology().shard_at(Slot(0)).is_some_and(|it| it.owner == me);
+    spawn_local(saves.clone().rescue_versions(is_back, owns_first_shard));
     let weights =
         Weights::start(&config, clock, &transport, memory.clone(), saves.clone(), directory.clone());
     let store = Store::start(&config, (&joined, &catalog), clock, &transport, directory.clone(), memory);
@@ -214,6 +220,7 @@ async fn serve(
         }),
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;
+    let is_directory_saved = Cell::new(config.cache_disk.is_none());
     let stop = async {
         if config.cache_disk.is_none() {
             return steering.drain.stop(&catalog).await;
@@ -222,7 +229,7 @@ async fn serve(
             let hand_over =
                 async { _ = tokio::join!(steering.drain.stop(&catalog), store.disks().caught_up()) };
             shutdown.while_others_stay(hand_over).await;
-            checkpoints.save().await;
+            is_directory_saved.set(checkpoints.save().await);
         };
         store.disks().close_after(leave).await;
     };
@@ -231,7 +238,9 @@ async fn serve(
             NodeError::Removed if shutdown.has_begun() => Err(NodeError::RemovedWhileStopping),
             error => Err(error),
         },
-        outcome = stop_when_told(terminate, &shutdown, &saves, stop) => outcome,
+        outcome = stop_when_told(terminate, &shutdown, &saves, stop) => {
+            outcome.and(is_directory_saved.get().then_some(()).ok_or(NodeError::DirectoryUnsaved))
+        }
     }
 }
 

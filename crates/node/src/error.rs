@@ -68,6 +68,9 @@ pub enum NodeError {
         .0.join(", ")
     )]
     LastCopies(Vec<String>),
+    /// It has stopped as told, without saving all its part of the cache's directory.
+    #[error("the cache's directory was not saved, so sessions are lost unless other nodes have their lists")]
+    DirectoryUnsaved,
 }
 
 impl NodeError {

@@ -1,6 +1,7 @@
 //! Getting a model's weights into memory: for the caller, or on other nodes ahead of their engines.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +25,10 @@ pub enum WeightsRequest {
     Declare(Selection, Vec<Name>),
     /// Ends declarations. Answered by [`WeightsResponse::Rollout`].
     Withdraw(Selection, Vec<Name>),
-    /// Asks these nodes, or all, which versions of a model they need. Answered by [`WeightsResponse::InUse`].
-    InUse(ModelName, Option<Vec<Name>>),
+    /// Asks these nodes which versions of a model they need. Answered by [`WeightsResponse::InUse`].
+    InUse(ModelName, Vec<Name>),
+    /// Asks what a prune that keeps so many versions may delete. Answered by [`WeightsResponse::Prunable`].
+    Prunable(ModelName, NonZeroU32),
 }
 
 /// Some or all shards of a version.
@@ -52,6 +55,8 @@ pub enum WeightsResponse {
     Rollout(Rollout),
     /// The versions that an engine has open, or that are declared, on any node that has answered.
     InUse(BTreeSet<VersionName>),
+    /// The generation of the model's record, and the versions that may go from it, oldest first.
+    Prunable(u64, Vec<VersionName>),
 }
 
 /// Shards that are pinned until [`super::Request::Release`] or the engine's death.

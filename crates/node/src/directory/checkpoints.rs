@@ -37,8 +37,8 @@ impl Checkpoints {
         this
     }
 
-    /// Seals every replica on this node, and saves them. The process must end afterwards.
-    pub(crate) async fn save(&self) {
+    /// Seals every replica on this node, and returns whether all are saved. The process must end afterwards.
+    pub(crate) async fn save(&self) -> bool {
         self.is_saving.set(true);
         self.directory.drive(machine::Directory::stop);
         let began = Instant::now();
@@ -49,11 +49,13 @@ impl Checkpoints {
         }
         let checkpoints: Vec<_> = self.directory.machine().checkpoints().cloned().collect();
         let (shards, shared) = (checkpoints.len(), self.directory.machine().has_shared_checkpoints());
-        match self.with_file(|file| file.write(checkpoints)).await {
-            Ok(saved) if saved == shards => tracing::info!(shards, shared, "saved the directory"),
+        let written = self.with_file(|file| file.write(checkpoints)).await;
+        match &written {
+            Ok(saved) if *saved == shards => tracing::info!(shards, shared, "saved the directory"),
             Ok(saved) => tracing::warn!(shards, saved, "`cache_disk` is too small for the directory"),
             Err(error) => tracing::warn!(%error, "cannot save the directory"),
         }
+        written.unwrap_or(0) == shards
     }
 
     /// Sets the file's space aside, so that saved weights cannot take it. The cache's drives get theirs first.

@@ -20,6 +20,7 @@ use tensorkeel_core::inspect::{Description, Event, EventKind, Hits, ReplicaView,
 use tensorkeel_core::policy::{Action, Decision};
 use tensorkeel_core::{Name, Namespace, NodeId, Result, SessionId, ShardConfig, Slot};
 use tensorkeel_protocol::directory::Topology;
+use tensorkeel_protocol::saving::Verdict;
 use tensorkeel_transport::Channel;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
@@ -183,8 +184,9 @@ impl Inspector {
         }
         let Ok(mut next) = self.next_count.try_lock() else { return };
         if next.is_none_or(|next| next <= Instant::now()) {
-            if let Ok(losses) = self.admin.saves.losses().await {
-                self.losses.set((losses.lost.len() as u64, losses.unreachable));
+            if let Ok(verdicts) = self.admin.saves.verdicts(None).await {
+                let count = |wanted| verdicts.iter().filter(|(_, verdict)| *verdict == wanted).count() as u64;
+                self.losses.set((count(Verdict::Lost), count(Verdict::Unknown)));
             }
             *next = Some(Instant::now() + COUNT_REST);
         }

@@ -103,13 +103,13 @@ impl Inspector {
         {
             return Some(last.versions.clone());
         }
-        let lost = &timeout(2 * TIMEOUT, saves.lost(None)).await.ok()?.ok()?;
+        let lost = &timeout(2 * TIMEOUT, saves.lost()).await.ok()?.ok()?;
         let all =
             models.iter().flat_map(|(name, model)| model.versions.keys().map(move |it| (name, model, it)));
         let mut lookups = stream::iter(all)
             .map(|(name, model, version)| async move {
                 let located = saves.locate(name, version, Instant::now() + TIMEOUT).await?;
-                let is_lost = lost.iter().any(|(upload, _)| *upload == located.upload);
+                let is_lost = lost.contains(&located.upload);
                 Ok(Version { located, aliases: model.aliases_of(version).cloned().collect(), is_lost })
             })
             .buffered(CONCURRENT_LOOKUPS);

@@ -13,13 +13,13 @@ use futures::{StreamExt, stream};
 use tensorkeel_catalog::Shipment;
 use tensorkeel_core::weights::{PlacementGroupId, UploadId, UploadState};
 use tensorkeel_core::{Member, NodeId, Result};
+#[cfg(doc)]
+use tensorkeel_protocol::saving::Holding;
 use tensorkeel_protocol::saving::receivers;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-#[cfg(doc)]
-use super::order::Holding;
-use super::order::{Keep, Refusal};
+use super::order::{Keep, Patient, Refusal};
 use super::{CONCURRENT_PINGS, Saves};
 
 /// How long etcd may take over an answer before this node goes by what it last knew.
@@ -28,6 +28,8 @@ const MARK_POLL: Duration = Duration::from_millis(5);
 /// The wait before the nodes that have failed are tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const CONCURRENT_COPIES: usize = 4;
+/// For how long the nodes that are relied on read their copies. Every stop of a large holder takes this long.
+const VERIFY_TIME: Duration = Duration::from_secs(5);
 /// How often the listing of a new holder may lose a race.
 const RACES: usize = 4;
 
@@ -37,7 +39,7 @@ pub(crate) struct LastCopies {
     at_stake: RefCell<BTreeSet<PlacementGroupId>>,
     /// The records of their uploads, where any are known.
     shipments: RefCell<BTreeMap<UploadId, Shipment>>,
-    /// Who has taken which. Without etcd, no record says so.
+    /// Who keeps or has taken which. Without etcd, no record says so.
     taken_by: RefCell<BTreeMap<PlacementGroupId, NodeId>>,
     /// The processes that are silent or stopping, and are not asked again in this round.
     absent: RefCell<BTreeSet<NodeId>>,
@@ -65,13 +67,12 @@ impl LastCopies {
         Vec::from_iter(BTreeSet::from_iter(uploads.into_iter().map(name)))
     }
 
-    /// Whether each placement group that is at stake has a copy for which one of these very `processes` has vouched.
-    pub(crate) fn are_held_by(&self, processes: &[NodeId]) -> bool {
-        let shipments = self.shipments.borrow();
-        self.at_stake.borrow().iter().all(|id| {
-            let mut records = shipments.get(&id.upload).into_iter().flat_map(|it| &it.placement_groups);
-            records.any(|it| it.id == *id && it.holders.iter().any(|holder| processes.contains(holder)))
-        })
+    /// Has those that keep this node's files read them, while it can still mend theirs. The next survey learns the outcome.
+    pub(crate) async fn have_keepers_verify(&self) {
+        let keepers = self.taken_by.borrow().clone();
+        let orders = keepers.into_iter().filter_map(|(id, keeper)| Some((keeper, self.order(id)?)));
+        let verify = async |(keeper, order)| _ = self.saves.ask(keeper, order, Patient).await;
+        _ = timeout(VERIFY_TIME, stream::iter(orders).for_each_concurrent(CONCURRENT_COPIES, verify)).await;
     }
 
     /// Finds out what no other host keeps. Returns whether there is any.
@@ -86,6 +87,7 @@ impl LastCopies {
             };
             for holder in self.receivers(&order).iter().filter(has_it) {
                 if self.is_kept_by(holder.id, &order).await == Some(true) {
+                    self.taken_by.borrow_mut().insert(id, holder.id);
                     return None;
                 }
             }
@@ -292,11 +294,10 @@ impl LastCopies {
         }
         let holding = self.saves.holding_of(node, order).await.filter(|holding| holding.stays);
         self.absent.borrow_mut().extend(holding.is_none().then_some(node));
-        Some(holding?.is_kept)
+        Some(holding?.is_kept())
     }
 
     fn receivers(&self, order: &Keep) -> Vec<Member> {
-        let (me, upload) = (self.saves.replica_writer.me.key, order.placement_group.upload);
-        receivers((self.saves.members)(), me, &order.sources, upload)
+        receivers((self.saves.members)(), self.saves.replica_writer.me.key, &order.sources)
     }
 }

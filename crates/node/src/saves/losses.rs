@@ -1,145 +1,193 @@
-//! Which saved versions have no copy left. Holders watch each other, so nobody is left to report that.
+//! Gathers the [`Evidence`] on saved versions. Holders watch each other, so nobody is left to report the loss of all.
 //!
-//! It is derived from the records and from what their holders say, and is never recorded: a holder that was forgotten
-//! may come back with its disk, and the same contents may be published again. Silence never makes a version lost.
-//! Any node may have a copy that no record lists, after a restore or a handover without etcd. So all must deny it.
+//! No verdict is ever recorded: a holder that was forgotten may come back with its disk, and the same contents may be
+//! published again. Any node may have a copy that no record lists, after a restore or a handover without etcd, or as
+//! another version's file. So all must deny it, and one that has such a file is told to repair the version.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tensorkeel_catalog::{Census, Shipment};
-use tensorkeel_core::weights::{Blob, Delta, PlacementGroup, Upload, UploadId};
-use tensorkeel_core::{NodeId, NodeKey, Result};
-use tokio::time::timeout;
+use tensorkeel_core::weights::{ModelName, PlacementGroupId, Upload, UploadId};
+use tensorkeel_core::{NodeId, Result};
+use tensorkeel_protocol::saving::{Evidence, Presence, Question, Verdict};
+use tokio::time::{sleep, timeout};
 
 use super::models::failed;
-use super::order::Keep;
-use super::{CONCURRENT_PINGS, Saves};
+use super::{CONCURRENT_QUESTIONS, Saves, wire};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Added to that for each file, which may not be in the kernel's caches.
+const TIME_PER_FILE: Duration = Duration::from_micros(200);
+/// How long after a process has ended the catalog is searched for versions that it has left without a holder.
+const RESCUE_DELAY: Duration = Duration::from_secs(5);
 
-/// The saved versions that cannot be loaded from any disk.
-#[derive(Default)]
-pub(crate) struct Losses {
-    /// Those with blobs that no member has, and those blobs with the shards that are made of them.
-    pub(crate) lost: Vec<(Upload, BTreeSet<Blob>)>,
-    /// How many others have blobs that only silent members may have.
-    pub(crate) unreachable: u64,
+/// When the members that a record does not list are asked too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Search {
+    /// Once all listed holders have denied a file.
+    BeforeLoss,
+    /// Also if they are silent.
+    InDoubt,
 }
 
-/// One look at the holders.
+/// One look at the disks.
 struct Inquiry<'a> {
     saves: &'a Saves,
-    members: BTreeMap<NodeKey, NodeId>,
-    /// Nodes from before a restore have neither joined nor been forgotten.
-    are_some_absent: bool,
-    silent: RefCell<BTreeSet<NodeId>>,
+    /// For each version.
+    evidence: Vec<Evidence>,
+    /// Each is waited for only once.
+    silent: BTreeSet<NodeId>,
 }
 
-/// What no member has shown of a placement group.
-#[derive(Default)]
-struct Shortfall {
-    blobs: BTreeSet<Blob>,
-    /// One that may have them has not answered.
-    is_in_doubt: bool,
-}
+/// For each node, the questions and the numbers of their versions.
+type Questions = BTreeMap<NodeId, Vec<(usize, Rc<Question>)>>;
 
 impl Saves {
-    /// The lost versions, or `only` that one if it is lost. It asks nobody while a holder is the process that vouched.
-    pub(crate) async fn lost(&self, only: Option<UploadId>) -> Result<Vec<(Upload, BTreeSet<Blob>)>> {
-        Ok(self.find_losses(only, false).await?.lost)
+    /// How each saved version stands, or those of one `model`.
+    pub(crate) async fn verdicts(&self, model: Option<&ModelName>) -> Result<Vec<(Upload, Verdict)>> {
+        let (mut shipments, census) = self.models.catalog.saved_shipments(None).await.map_err(failed)?;
+        shipments.retain(|it| model.is_none_or(|model| it.upload.model == *model));
+        let evidence = self.inquire(&shipments, &census, Search::BeforeLoss).await?;
+        Ok(shipments
+            .into_iter()
+            .zip(evidence)
+            .map(|(it, evidence)| (it.upload, evidence.verdict()))
+            .collect())
     }
 
-    /// The same for all versions, and it pings every holder to find those that are out of reach.
-    pub(crate) async fn losses(&self) -> Result<Losses> {
-        self.find_losses(None, true).await
+    /// The versions that are lost.
+    pub(crate) async fn lost(&self) -> Result<Vec<Upload>> {
+        let verdicts = self.verdicts(None).await?.into_iter();
+        Ok(verdicts.filter_map(|(upload, verdict)| (verdict == Verdict::Lost).then_some(upload)).collect())
     }
 
-    async fn find_losses(&self, only: Option<UploadId>, pings: bool) -> Result<Losses> {
-        let (shipments, census) = self.models.catalog.saved_shipments(only).await.map_err(failed)?;
-        let (inquiry, mut losses) = (Inquiry::new(self, &census), Losses::default());
-        if pings {
-            let holders = shipments.iter().flat_map(|it| &it.placement_groups).flat_map(|it| &it.holders);
-            let holders = BTreeSet::from_iter(holders.filter_map(|it| inquiry.members.get(&it.key).copied()));
-            inquiry.silent.replace(self.silent_among(holders).await);
+    /// Who has what of `upload`, if it is saved.
+    pub(crate) async fn evidence_on(&self, upload: UploadId, search: Search) -> Result<Option<Evidence>> {
+        let (shipments, census) = self.models.catalog.saved_shipments(Some(upload)).await.map_err(failed)?;
+        Ok(self.inquire(&shipments, &census, search).await?.pop())
+    }
+
+    /// Looks for the files of versions whose holders have all ended, whenever a process has and this node `is_in_charge`.
+    ///
+    /// If it `is_back` from a restart, its own last life is such a process.
+    pub(crate) async fn rescue_versions(self: Rc<Self>, is_back: bool, is_in_charge: impl Fn() -> bool) {
+        let processes = || BTreeSet::from_iter((self.members)().into_iter().map(|member| member.id));
+        let (mut changes, mut known, mut is_due) = (self.member_changes.subscribe(), processes(), is_back);
+        while is_due || changes.changed().await.is_ok() {
+            let before = std::mem::replace(&mut known, processes());
+            sleep(RESCUE_DELAY).await;
+            is_due = (is_due || !before.is_subset(&known)) && is_in_charge() && self.rescue().await.is_err();
         }
-        let look = async |shipment| (shipment, inquiry.look_at(shipment).await);
-        let mut looks = stream::iter(&shipments).map(look).buffered(CONCURRENT_PINGS);
-        while let Some((shipment, (lost, is_unreachable))) = looks.next().await {
-            if lost.is_empty() {
-                losses.unreachable += u64::from(is_unreachable);
-            // Otherwise its copies have moved since the record was read.
-            } else if self.models.shipment(shipment.upload.id).await?.as_ref() == Some(shipment) {
-                losses.lost.push((shipment.upload.clone(), lost));
+    }
+
+    async fn rescue(&self) -> Result<()> {
+        let (mut shipments, census) = self.models.catalog.saved_shipments(None).await.map_err(failed)?;
+        let running = BTreeSet::from_iter(census.members.iter().map(|member| member.id));
+        let is_deserted = |holders: &[NodeId]| !holders.iter().any(|holder| running.contains(holder));
+        shipments.retain(|it| it.placement_groups.iter().any(|it| is_deserted(&it.holders)));
+        self.inquire(&shipments, &census, Search::InDoubt).await.map(drop)
+    }
+
+    async fn inquire(
+        &self,
+        shipments: &[Shipment],
+        census: &Census,
+        search: Search,
+    ) -> Result<Vec<Evidence>> {
+        let evidence = shipments.iter().map(|it| Evidence::new(it.upload.manifest, &it.placement_groups));
+        let mut inquiry = Inquiry { saves: self, evidence: evidence.collect(), silent: BTreeSet::new() };
+        inquiry.ask_holders(shipments, census).await;
+        inquiry.ask_everybody(census, search).await;
+        inquiry.call_rescuers();
+        for (shipment, evidence) in shipments.iter().zip(&mut inquiry.evidence) {
+            // Its copies may have moved past the questions.
+            if evidence.verdict() == Verdict::Lost
+                && self.models.shipment(shipment.upload.id).await?.as_ref() != Some(shipment)
+            {
+                shipment.placement_groups.iter().for_each(|it| evidence.doubt(it.id));
             }
         }
-        Ok(losses)
+        Ok(inquiry.evidence)
     }
 }
 
-impl<'a> Inquiry<'a> {
-    fn new(saves: &'a Saves, census: &Census) -> Self {
-        let members = census.members.iter().map(|member| (member.id.key, member.id)).collect();
-        Self { saves, members, are_some_absent: !census.absent.is_empty(), silent: RefCell::default() }
-    }
-
-    /// The blobs that are lost, and whether others are out of reach.
-    async fn look_at(&self, Shipment { upload, placement_groups }: &Shipment) -> (BTreeSet<Blob>, bool) {
-        let (mut lost, mut is_unreachable, mut may_have_manifest) = (BTreeSet::new(), false, false);
-        for placement_group in placement_groups {
-            let Shortfall { mut blobs, is_in_doubt } = self.shortfall(upload, placement_group).await;
-            // Every placement group has it.
-            may_have_manifest |= !blobs.remove(&upload.manifest) || is_in_doubt;
-            match is_in_doubt {
-                true => is_unreachable |= !blobs.is_empty(),
-                false => {
-                    let broken =
-                        placement_group.deltas.iter().filter(|it| it.files().any(|it| blobs.contains(&it)));
-                    lost.extend(broken.map(Delta::shard));
-                    lost.extend(blobs);
+impl Inquiry<'_> {
+    async fn ask_holders(&mut self, shipments: &[Shipment], census: &Census) {
+        let members = BTreeMap::from_iter(census.members.iter().map(|member| (member.id.key, member.id)));
+        let mut questions = Questions::new();
+        for (version, shipment) in shipments.iter().enumerate() {
+            for placement_group in &shipment.placement_groups {
+                let question = Rc::new(self.evidence[version].question(placement_group.id));
+                for node in placement_group.holders.iter().filter_map(|holder| members.get(&holder.key)) {
+                    questions.entry(*node).or_default().push((version, question.clone()));
                 }
             }
         }
-        lost.extend((!may_have_manifest && !placement_groups.is_empty()).then_some(upload.manifest));
-        (lost, is_unreachable)
+        self.ask(questions, &BTreeSet::new()).await;
     }
 
-    async fn shortfall(&self, upload: &Upload, placement_group: &PlacementGroup) -> Shortfall {
-        let has_vouched =
-            |id: &NodeId| self.members.get(&id.key) == Some(id) && !self.silent.borrow().contains(id);
-        if placement_group.holders.iter().any(has_vouched) {
-            return Shortfall::default();
-        }
-        let order = self.saves.order(upload, placement_group, []);
-        let (mut blobs, mut is_in_doubt) = (BTreeSet::from_iter(order.blobs.clone()), self.are_some_absent);
-        let is_listed = |node: &NodeId| placement_group.holders.iter().any(|holder| holder.key == node.key);
-        let (holders, others): (Vec<_>, Vec<_>) = self.members.values().copied().partition(is_listed);
-        for nodes in [holders, others] {
-            let mut answers =
-                stream::iter(nodes).map(|node| self.ask(node, &order)).buffer_unordered(CONCURRENT_PINGS);
-            while let Some(answer) = answers.next().await {
-                is_in_doubt |= answer.is_none();
-                for (blob, _) in order.blobs.iter().zip(answer.unwrap_or_default()).filter(|(_, has)| *has) {
-                    blobs.remove(blob);
+    async fn ask_everybody(&mut self, census: &Census, search: Search) {
+        let mut open = Vec::new();
+        for (version, evidence) in self.evidence.iter_mut().enumerate().filter(|(_, it)| !it.is_sound()) {
+            let mut unproven = evidence.unproven();
+            unproven.retain(|(_, worst)| search == Search::InDoubt || *worst != Presence::Unknown);
+            for (id, _) in unproven {
+                open.push((version, Rc::new(evidence.question(id))));
+                if !census.absent.is_empty() {
+                    evidence.doubt(id);
                 }
             }
-            // All members are asked only as the last step before a version is called lost.
-            if is_in_doubt || blobs.is_empty() {
-                break;
-            }
         }
-        Shortfall { blobs, is_in_doubt }
+        if open.is_empty() {
+            return;
+        }
+        // A transient node has weights only in its memory, so its silence casts no doubt.
+        let transient = BTreeSet::from_iter(census.members.iter().filter(|it| it.transient).map(|it| it.id));
+        self.ask(census.members.iter().map(|it| (it.id, open.clone())).collect(), &transient).await;
     }
 
-    /// Which of the blobs of `order` are on the disk of `node`. A silent node is waited for only once.
-    async fn ask(&self, node: NodeId, order: &Keep) -> Option<Vec<bool>> {
-        if self.silent.borrow().contains(&node) {
-            return None;
+    /// It waits for no further answer once every version is sound.
+    async fn ask(&mut self, questions: Questions, excused: &BTreeSet<NodeId>) {
+        let (saves, silent, mut unanswered) = (self.saves, self.silent.clone(), BTreeSet::new());
+        let ask = async |(node, asked): (NodeId, Vec<(usize, Rc<Question>)>)| {
+            if silent.contains(&node) {
+                return (node, asked, None);
+            }
+            let questions = Vec::from_iter(asked.iter().map(|(_, it)| Question::clone(it)));
+            let files: usize = questions.iter().map(|it| it.files.len()).sum();
+            let patience = ANSWER_TIMEOUT + TIME_PER_FILE * files as u32;
+            (node, asked, timeout(patience, saves.holdings_of(node, questions)).await.ok().flatten())
+        };
+        let mut answers = stream::iter(questions).map(ask).buffer_unordered(CONCURRENT_QUESTIONS);
+        while !self.evidence.iter().all(Evidence::is_sound)
+            && let Some((node, asked, holdings)) = answers.next().await
+        {
+            if holdings.is_none() && !excused.contains(&node) {
+                self.silent.insert(node);
+                unanswered.extend(asked.iter().map(|(version, it)| (*version, it.placement_group)));
+            }
+            for ((version, question), holding) in asked.iter().zip(holdings.iter().flatten()) {
+                self.evidence[*version].hear(question.placement_group, node, holding);
+            }
         }
-        let holding = timeout(ANSWER_TIMEOUT, self.saves.holding_of(node, order)).await.ok().flatten();
-        self.silent.borrow_mut().extend(holding.is_none().then_some(node));
-        Some(holding?.has)
+        unanswered.into_iter().for_each(|(version, id)| self.evidence[version].doubt(id));
+    }
+
+    fn call_rescuers(&self) {
+        let mut tasks = BTreeMap::<NodeId, Vec<PlacementGroupId>>::new();
+        for (id, node) in self.evidence.iter().filter(|it| !it.is_sound()).flat_map(Evidence::rescuers) {
+            tasks.entry(node).or_default().push(id);
+        }
+        for (node, ids) in tasks {
+            let here = self.saves.replica_writer.clone();
+            match node == here.me {
+                true => ids.into_iter().for_each(|id| here.disk.take_on(id)),
+                // The next inquiry repeats what is lost.
+                false => drop(tokio::task::spawn_blocking(move || wire::take_on(&here.streams, node, ids))),
+            }
+        }
     }
 }

@@ -19,9 +19,11 @@ mod publish;
 mod repair_task;
 mod repairer;
 mod replica_writer;
+mod roster;
 mod salvage;
 #[cfg(test)]
 mod tests;
+mod unrecorded;
 mod wire;
 mod writers;
 
@@ -36,30 +38,34 @@ use tensorkeel_catalog::{Catalog, Touched};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{
-    Located, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
+    Located, Model, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
 };
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
-use tensorkeel_protocol::saving::Hosts;
+use tensorkeel_protocol::saving::{Holding, Hosts, Question};
 use tensorkeel_transport::{Service, Streams};
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::audience::{Audience, News, SIGN_UP_PERIOD};
 pub(crate) use self::disk::{Disk, ShardFile};
 use self::idle_uploads::IdleUploads;
 pub(crate) use self::last_copies::LastCopies;
+pub(crate) use self::losses::Search;
 use self::models::{Models, within};
-use self::order::{Asker, Holding, Keep, Refusal};
-use self::repairer::Repairer;
+use self::order::{Asker, Keep, Refusal};
 pub(crate) use self::repairer::Tally;
+use self::repairer::{Repairer, Tallied};
 pub(crate) use self::replica_writer::Arrivals;
 use self::replica_writer::ReplicaWriter;
+pub(crate) use self::roster::Roster;
 pub(crate) use self::writers::Writers;
 use crate::Config;
 use crate::engines::Listener;
 
 const CONCURRENT_PINGS: usize = 16;
+/// How many nodes are asked at once when any member may be the one that is sought.
+const CONCURRENT_QUESTIONS: usize = 64;
 
 /// This node's part in keeping weights. A node that holds none has no thread, timer or watch for it.
 pub(crate) struct Saves {
@@ -67,10 +73,11 @@ pub(crate) struct Saves {
     models: Models,
     writers: Rc<Writers>,
     members: Box<dyn Fn() -> Vec<Member>>,
-    members_changed: Notify,
+    member_changes: watch::Sender<()>,
     tally: Cell<Tally>,
-    /// The placement groups that are in the tally, and how many calls to etcd had failed before it was read for that.
-    tallied: RefCell<(BTreeSet<PlacementGroupId>, u64)>,
+    tallied: RefCell<Tallied>,
+    /// How many shards without a record have too few copies.
+    short_unrecorded_shards: Cell<u64>,
     is_handing_over: Cell<bool>,
 }
 
@@ -96,15 +103,17 @@ impl Saves {
 
         // Until the catalog has been read, everything on the disk may matter.
         let blobs = replica_writer.disk.blobs() as u64;
-        let tallied = (BTreeSet::from_iter(replica_writer.disk.placement_groups()), catalog.failures());
+        let counted = BTreeSet::from_iter(replica_writer.disk.placement_groups());
+        let tallied = Tallied { counted, failures: catalog.failures(), ..Tallied::default() };
         let saves = Rc::new(Self {
             replica_writer,
             models: Models::new(catalog),
             writers,
             members: Box::new(members),
-            members_changed: Notify::new(),
+            member_changes: watch::Sender::new(()),
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs, unrecorded: None }),
             tallied: RefCell::new(tallied),
+            short_unrecorded_shards: Cell::new(0),
             is_handing_over: Cell::new(false),
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
@@ -115,7 +124,7 @@ impl Saves {
 
     /// To be called when a member has joined, restarted, begun to drain or been forgotten.
     pub(crate) fn members_changed(&self) {
-        self.members_changed.notify_one();
+        self.member_changes.send_replace(());
     }
 
     /// Whether this node is stopping, and copies what no other host keeps. Nothing else should use its link meanwhile.
@@ -148,6 +157,11 @@ impl Saves {
         self.models.locate(model, version, deadline).await
     }
 
+    /// The record of a model, as etcd has it now.
+    pub(crate) async fn model(&self, name: &ModelName) -> Result<Model> {
+        self.models.read(name).await
+    }
+
     /// When `version` was last deleted, if it ever was. One that a restore has lost may come back.
     ///
     /// If its name is an alias now, that counts as a deletion at this moment.
@@ -170,30 +184,31 @@ impl Saves {
 
     /// Answers an engine's request about the catalog.
     pub(crate) async fn serve(&self, request: ModelsRequest, deadline: Instant) -> Result<Response> {
-        let lost = async { Ok(self.lost(None).await?.into_iter().map(|(upload, _)| upload).collect()) };
-        self.models.serve(request, lost, deadline).await
+        self.models.serve(request, self.lost(), deadline).await
     }
 
     /// What this node holds.
     pub(crate) fn tally(&self) -> Tally {
         let tally = self.tally.get();
-        if self.disk().is_hung() { Tally { unsettled_shards: tally.saved_shards, ..tally } } else { tally }
+        let more =
+            if self.disk().is_hung() { tally.saved_shards } else { self.short_unrecorded_shards.get() };
+        Tally { unsettled_shards: tally.saved_shards.min(tally.unsettled_shards + more), ..tally }
     }
 
-    /// The same for its status. A receipt needs no etcd, so while that does not answer, any other files may be saved too.
+    /// The same for its status. A receipt needs no etcd, so any other files count unless etcd has lately said otherwise.
     pub(crate) fn cautious_tally(&self) -> Tally {
-        let (tally, disk, (counted, failures)) = (self.tally(), self.disk(), &*self.tallied.borrow());
-        if self.models.catalog.failures() == *failures {
-            return tally;
+        let (mut tally, disk, tallied) = (self.tally(), self.disk(), self.tallied.borrow());
+        let has_etcd_failed = self.models.catalog.failures() != tallied.failures;
+        for id in disk.placement_groups().into_iter().filter(|id| !tallied.counted.contains(id)) {
+            // Each has the manifest too.
+            let shards = disk.blobs_of(id).len().saturating_sub(1) as u64;
+            // Its publisher has just seen all its copies.
+            let is_committing = disk.is_committing(id);
+            let is_unknown = has_etcd_failed || !is_committing && !tallied.read.contains(&id);
+            tally.saved_shards += u64::from(is_unknown || is_committing) * shards;
+            tally.unsettled_shards += u64::from(is_unknown) * shards;
         }
-        let others = disk.placement_groups().into_iter().filter(|id| !counted.contains(id));
-        // Each has the manifest too.
-        let shards: u64 = others.map(|id| disk.blobs_of(id).len().saturating_sub(1) as u64).sum();
-        Tally {
-            saved_shards: tally.saved_shards + shards,
-            unsettled_shards: tally.unsettled_shards + shards,
-            ..tally
-        }
+        tally
     }
 
     /// Of how many saved shards this node has a copy that may matter, as etcd says now. The tally may lag behind that.
@@ -273,12 +288,23 @@ impl Saves {
 
     /// What `node` has of the blobs of `order`, if it answers.
     async fn holding_of(&self, node: NodeId, order: &Keep) -> Option<Holding> {
-        let (id, blobs, streams) =
-            (order.placement_group, order.blobs.clone(), self.replica_writer.streams.clone());
-        if node == self.replica_writer.me {
-            return Some(self.disk().holding(id, &blobs));
+        self.holdings_of(node, vec![Question::new(order.placement_group, order.blobs.clone())]).await?.pop()
+    }
+
+    /// The answers of `node`, which may be this one, unless it or its disk is silent.
+    async fn holdings_of(&self, node: NodeId, questions: Vec<Question>) -> Option<Vec<Holding>> {
+        let here = self.replica_writer.clone();
+        if node != here.me {
+            return blocking(move || wire::holdings(&here.streams, node, questions).ok()).await;
         }
-        blocking(move || wire::holding(&streams, node, id, blobs).ok()).await
+        let mut answers =
+            std::pin::pin!(blocking(move || questions.iter().map(|it| here.holding(it)).collect()));
+        loop {
+            match timeout(wire::GREETING, &mut answers).await {
+                Err(_) if !self.disk().is_stalled() => {}
+                answers => return answers.ok(),
+            }
+        }
     }
 
     /// Gets a receipt from `holder`.

@@ -37,19 +37,6 @@ impl Keep {
     }
 }
 
-/// What a node says of the blobs of an order, from its index. It reads no file for that.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Holding {
-    /// For each blob, whether it has a file of it.
-    pub(super) has: Vec<bool>,
-    /// It has not been told to stop, and its disk does not hang.
-    pub(super) stays: bool,
-    /// It stays, has verified all of them in this life and met no damage since, and is not giving them up.
-    ///
-    /// It then neither exits nor deletes them before another node has said the same.
-    pub(super) is_kept: bool,
-}
-
 /// Whoever waits for a receipt. An error from it ends the order.
 pub(super) trait Asker {
     /// The replica writer is still at work, and has dealt with `bytes` more that were not supplied.

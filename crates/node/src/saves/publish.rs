@@ -5,6 +5,7 @@
 //! same code, and a holder that fails or restarts along the way costs one more round.
 //!
 //! Several writers first agree on the manifest. Each then saves only its share of the same upload, and any may commit it.
+//! None succeeds before the holders of every share have shown their files, even if the record says that it is saved.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,8 @@ use tensorkeel_core::weights::{
 };
 use tensorkeel_core::{Error, Member, NodeId, Protocols, Result};
 use tensorkeel_protocol::saving::{
-    CONCURRENT_PLACEMENT_GROUPS, Edit, Forms, Hosts, Part, Planned, Safeguard, Share, plan_placement_groups,
+    CONCURRENT_PLACEMENT_GROUPS, Edit, Forms, Hosts, Part, Planned, Question, Safeguard, Share,
+    plan_placement_groups,
 };
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -34,11 +36,12 @@ use super::audience::Previews;
 use super::feed::Feed;
 use super::models::failed;
 use super::order::{Asker, Refusal};
-use super::{Saves, blocking};
+use super::{CONCURRENT_QUESTIONS, Saves, blocking};
 use crate::engines::Listener;
 
 /// Further publishers wait to be accepted.
 const MAX_PUBLISHERS: usize = 16;
+/// Besides one for each member, since any number of them may have died.
 const MAX_ROUNDS: usize = 64;
 /// The wait after a round that went wrong, in which this node's list of members can catch up.
 const SETBACK_PAUSE: Duration = Duration::from_millis(100);
@@ -141,6 +144,12 @@ struct Publish<'a> {
     supplies: BTreeSet<Blob>,
     /// Placement groups for which this publish has had receipts.
     verified: RefCell<BTreeSet<PlacementGroupId>>,
+    /// Those of which a holder has not shown every file when it was last asked.
+    unproven: RefCell<BTreeSet<PlacementGroupId>>,
+    /// Those that lack other writers' shards, each with its stamp and the process that has taken this writer's.
+    contributed: RefCell<BTreeMap<PlacementGroupId, (u64, NodeId)>>,
+    /// Processes that have answered, although others in their racks have failed.
+    heard: RefCell<BTreeSet<NodeId>>,
     /// Processes that have failed this publish, and are not asked again.
     refusals: RefCell<BTreeMap<NodeId, (Member, Refusal)>>,
     /// Processes that have had no room for some placement group.
@@ -192,7 +201,8 @@ impl<'a> Publish<'a> {
         let upload = model.versions.remove(version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
-        let (verified, refusals, no_room, first_copy, previews) = Default::default();
+        let (verified, unproven, contributed, heard, refusals, no_room, first_copy, previews) =
+            Default::default();
         let own =
             share.manifest.shards().iter().map(|shard| shard.blob).filter(|it| !share.others.contains(it));
         let supplies = own.chain(patches.iter().map(|it| it.patch)).chain([blob]).collect();
@@ -206,6 +216,9 @@ impl<'a> Publish<'a> {
             patches,
             supplies,
             verified,
+            unproven,
+            contributed,
+            heard,
             refusals,
             no_room,
             first_copy,
@@ -224,18 +237,25 @@ impl<'a> Publish<'a> {
 
     async fn save_all(&self, seats: Option<&Semaphore>) -> Result<Upload> {
         let Upload { id, model, version, .. } = &self.upload;
-        let mut rounds = 0;
-        while rounds < MAX_ROUNDS {
+        let (mut rounds, max_rounds) = (0, MAX_ROUNDS + (self.saves.members)().len());
+        while rounds < max_rounds {
             let shipment = self.saves.models.shipment(*id).await?;
             let Some(shipment) = shipment.filter(|it| it.upload.state != UploadState::Deleted) else {
                 let what = format!("{model}@{version} was deleted or replaced while it was being published");
                 return Err(Error::Conflict(what));
             };
-            let (hosts, mut smooth) = (self.hosts(), true);
-            let work = self.outstanding(&shipment, &hosts);
-            if work.is_empty() && self.awaits_others(&shipment, &hosts) {
+            let (work, mut smooth) = (self.outstanding(&shipment, &self.hosts()), true);
+            // A host that has failed this writer may well hold another's part.
+            let hosts = self.saves.hosts(&BTreeSet::new());
+            // The publisher is not asked to confirm in vain twice, since that would renew its timeout.
+            let is_in_doubt = !self.unproven.borrow().is_empty();
+            if work.is_empty()
+                && (self.awaits_others(&shipment, &hosts)
+                    || is_in_doubt && !self.prove(&shipment, &hosts).await)
+            {
                 self.feed.clone().waiting().map_err(|_| publisher_left())?;
-                tokio::time::sleep(WAITING_PAUSE * self.place.1).await;
+                tokio::time::sleep(WAITING_PAUSE * self.place.1 + SETBACK_PAUSE * u32::from(is_in_doubt))
+                    .await;
                 continue;
             }
             rounds += 1;
@@ -259,28 +279,40 @@ impl<'a> Publish<'a> {
         Err(self.too_few_hosts())
     }
 
-    /// Whether the version is not yet saved, and other writers have yet to make two copies of something.
-    fn awaits_others(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> bool {
+    /// Whether other writers have yet to make two copies of something.
+    fn awaits_others(&self, Shipment { placement_groups, .. }: &Shipment, hosts: &Hosts) -> bool {
         let sound = placement_groups.iter().filter(|it| hosts.counted(it).len() == hosts.copies());
         let (all_are_sound, blobs) =
             (sound.clone().count() == placement_groups.len(), sound.flat_map(PlacementGroup::shards));
-        upload.state == UploadState::Open && !(all_are_sound && self.share.others.is_subset(&blobs.collect()))
+        !(all_are_sound && self.share.others.is_subset(&blobs.collect()))
     }
 
     /// Its own placement groups that are missing, that this publish has not yet verified, or that have lost a copy.
     fn outstanding(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> Vec<Planned> {
         let (me, verified) = (self.saves.replica_writer.me.key, self.verified.borrow());
-        let doubtful = |placement_group: &&PlacementGroup| {
-            !verified.contains(&placement_group.id) || hosts.counted(placement_group).len() < hosts.copies()
+        let is_short = |it: &PlacementGroup| hosts.counted(it).len() < hosts.copies();
+        let doubtful = |it: &&PlacementGroup| !verified.contains(&it.id) || is_short(it);
+        let has = |blob| !self.share.others.contains(&blob);
+        // An earlier attempt may have divided the shards otherwise. One writer verifies such a group, and all mend it.
+        let is_own = |it: &&PlacementGroup| {
+            it.shards().next().is_none_or(has)
+                || (is_short(it) || self.unproven.borrow().contains(&it.id)) && it.shards().any(has)
         };
-        let is_own =
-            |it: &&PlacementGroup| it.shards().next().is_none_or(|blob| !self.share.others.contains(&blob));
+        let has_more_to_give = |it: &&PlacementGroup| {
+            self.contributed.borrow().get(&it.id).is_none_or(|&(stamp, taker)| {
+                stamp != it.stamp
+                    || hosts.passes_over(taker.key)
+                    || self.saves.processes([taker.key]) != [taker]
+            })
+        };
         let indexes = (self.place.0..).step_by(self.place.1 as usize);
-        let again = placement_groups.iter().filter(is_own).filter(doubtful).map(|placement_group| Planned {
-            placement_group: placement_group.clone(),
-            preferred: hosts.preferred(placement_group, me),
-            seed: upload.id.0,
-        });
+        let again =
+            placement_groups.iter().filter(is_own).filter(doubtful).filter(has_more_to_give).map(|it| {
+                let mut preferred = hosts.preferred(it, me);
+                // All its writers must choose the same first holder, so none puts itself forward.
+                preferred.pop_if(|_| !it.shards().all(has));
+                Planned { placement_group: it.clone(), preferred, seed: upload.id.0 }
+            });
         again
             .chain(plan_placement_groups(
                 upload.id,
@@ -307,8 +339,12 @@ impl<'a> Publish<'a> {
         let (mut receipts, mut full) = (Vec::<NodeId>::new(), BTreeSet::new());
         let likely = preferred.clone();
         let holders = loop {
-            let holders = self.hosts().without(&full).choose(preferred.iter().copied(), seed);
-            let holders = holders.ok_or_else(|| self.too_few_hosts())?;
+            let hosts = self.hosts().without(&full);
+            let holders =
+                hosts.choose(preferred.iter().copied(), seed).ok_or_else(|| self.too_few_hosts())?;
+            if self.scout(hosts.overlooked(&holders)).await {
+                continue;
+            }
             let Some(holder) = holders.iter().find(|it| !receipts.contains(&it.id)) else { break holders };
             let sources = receipts.iter().map(|id| id.key).chain(likely.iter().copied());
             let mut order = self.saves.order(upload, &contents, sources);
@@ -354,6 +390,13 @@ impl<'a> Publish<'a> {
                     (contents, receipts) = (contents.without_deltas(), Vec::new());
                     turn = Some(self.first_copy.lock().await);
                 }
+                // The holder keeps what it was given, so the writer that comes last gets the receipt.
+                Err(Refusal::Lacking(blob)) if self.share.others.contains(&blob) => {
+                    self.contributed
+                        .borrow_mut()
+                        .insert(placement_group.id, (placement_group.stamp, holder.id));
+                    return Ok(false);
+                }
                 // One remote holder may have met a fault on the wire. Otherwise the source itself is wrong.
                 Err(Refusal::Lacking(blob))
                     if holder.id == self.saves.replica_writer.me || self.was_lacking(blob) =>
@@ -379,6 +422,52 @@ impl<'a> Publish<'a> {
         Ok(recorded)
     }
 
+    /// Pings `candidates` until one answers, so that no rack is given up untried. Returns whether it has learnt anything.
+    async fn scout(&self, mut candidates: Vec<&Member>) -> bool {
+        candidates.retain(|it| !self.heard.borrow().contains(&it.id));
+        let ping =
+            async |at: usize| (candidates[at], self.saves.silent_among([candidates[at].id]).await.is_empty());
+        let mut pings = stream::iter(0..candidates.len()).map(ping).buffer_unordered(CONCURRENT_QUESTIONS);
+        while let Some((member, has_answered)) = pings.next().await {
+            // The next order finds out if the publisher has left.
+            _ = self.feed.clone().advanced(0);
+            if has_answered {
+                self.heard.borrow_mut().insert(member.id);
+                break;
+            }
+            self.shun(member, Refusal::Silent("to a ping".into()));
+        }
+        !candidates.is_empty()
+    }
+
+    /// Whether every holder that counts shows all its files now, and stays.
+    async fn prove(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> bool {
+        let mut asked = BTreeMap::<_, (&Member, Vec<_>)>::new();
+        for placement_group in placement_groups {
+            let files = placement_group.files().chain([upload.manifest]).collect();
+            let question = Question { precedes_commit: true, ..Question::new(placement_group.id, files) };
+            for holder in hosts.counted(placement_group) {
+                asked.entry(holder.id).or_insert((holder, Vec::new())).1.push(question.clone());
+            }
+        }
+        let ask = async |(holder, questions): (&Member, Vec<Question>)| {
+            let ids = Vec::from_iter(questions.iter().map(|it| it.placement_group));
+            let holdings = self.saves.holdings_of(holder.id, questions).await;
+            let Some(holdings) = holdings.filter(|all| all.iter().all(|it| it.stays)) else {
+                if !self.refusals.borrow().contains_key(&holder.id) {
+                    self.shun(holder, Refusal::Silent("after its receipt".into()));
+                }
+                return ids;
+            };
+            ids.into_iter().zip(holdings).filter_map(|(id, it)| (!it.is_whole()).then_some(id)).collect()
+        };
+        let answers = stream::iter(asked.into_values()).map(ask).buffer_unordered(CONCURRENT_QUESTIONS);
+        let unproven = BTreeSet::from_iter(answers.concat().await);
+        self.verified.borrow_mut().retain(|id| !unproven.contains(id));
+        self.unproven.replace(unproven);
+        self.unproven.borrow().is_empty()
+    }
+
     /// Makes the version visible, unless a holder has gone since it gave its receipt.
     async fn commit(&self, shipment: &Shipment, hosts: &Hosts) -> Result<Option<Upload>> {
         let counted =
@@ -387,10 +476,10 @@ impl<'a> Publish<'a> {
         let feed = self.feed.clone();
         blocking(move || feed.confirm()).await.map_err(|_| publisher_left())?;
 
-        // The transaction notices a holder that has restarted. This notices one that has died and not yet come back.
-        let silent = self.saves.silent_among(holders.keys().copied()).await;
-        if Safeguard::PingBeforeCommit.is_on() && !silent.is_empty() {
-            silent.iter().for_each(|id| self.shun(&holders[id], Refusal::Silent("after its receipt".into())));
+        // The transaction notices a holder that has restarted. This notices one that has died, or lost its files.
+        // It also notices a wrong file that has been read since, and would hide that those are kept.
+        let asks = Safeguard::PingBeforeCommit.is_on() && Safeguard::VerifyWrites.is_on();
+        if asks && !self.prove(shipment, hosts).await {
             return Ok(None);
         }
         let (upload, holders) = (&shipment.upload, Vec::from_iter(holders.into_values()));
@@ -402,7 +491,9 @@ impl<'a> Publish<'a> {
     }
 
     fn hosts(&self) -> Hosts {
-        self.saves.hosts(&self.refusals.borrow().keys().copied().collect())
+        self.saves
+            .hosts(&self.refusals.borrow().keys().copied().collect())
+            .having_heard(self.heard.borrow().clone())
     }
 
     fn shun(&self, holder: &Member, refusal: Refusal) {

@@ -32,6 +32,11 @@ pub(super) async fn settle(
         placement_group,
         [me.key].into_iter().chain(holders.iter().map(|member| member.id.key)),
     );
+    // Files that are here only under other versions are linked first, since those may be deleted during the copy.
+    let id = placement_group.id;
+    if is_suspect && saves.disk().blobs_of(id).is_empty() && !saves.disk().is_left_over(id) {
+        _ = saves.ask(me, Keep::new(id, order.blobs.clone(), Vec::new()), Patient).await;
+    }
     let leaving = holders.iter().all(|holder| holder.id != me);
     // After a restart the holders stay the same and no copy is given up, so the other's earlier receipt stands.
     let is_renewal = !leaving
@@ -125,7 +130,7 @@ async fn lock_to_give_up(
     let lock = saves.disk().try_lock(order.placement_group).ok_or(Setback::NotRecorded)?;
     lock.note_going();
     for holder in holders {
-        if !saves.holding_of(holder.id, order).await.is_some_and(|holding| holding.is_kept) {
+        if !saves.holding_of(holder.id, order).await.is_some_and(|holding| holding.is_kept()) {
             return Err(Setback::NotRecorded);
         }
     }

@@ -22,7 +22,7 @@ use super::models::failed;
 use super::order::Refusal;
 use super::partners::Partners;
 use super::repair_task::{self, Setback};
-use super::{Saves, blocking};
+use super::{Saves, blocking, unrecorded};
 use crate::Upkeep;
 
 /// Partners are pinged, and failed work is tried again, at least this often.
@@ -51,6 +51,19 @@ pub(crate) struct Tally {
     pub(crate) unsettled_shards: u64,
     /// One of the uploads whose shards are counted although etcd has no record of them.
     pub(crate) unrecorded: Option<UploadId>,
+}
+
+/// What the tally rests on.
+#[derive(Default)]
+pub(super) struct Tallied {
+    /// The placement groups whose records had been read.
+    pub(super) read: BTreeSet<PlacementGroupId>,
+    /// Those of them that are in the tally.
+    pub(super) counted: BTreeSet<PlacementGroupId>,
+    /// Those of which etcd has no record.
+    pub(super) unrecorded: BTreeSet<PlacementGroupId>,
+    /// How many calls to etcd had failed before it was read.
+    pub(super) failures: u64,
 }
 
 pub(super) struct Repairer {
@@ -138,7 +151,11 @@ impl Repairer {
             if self.saves.disk().placement_groups().is_empty() {
                 self.saves.disk().changed().await;
             } else {
-                self.tend().await;
+                let (saves, tick, grace) = (self.saves.clone(), self.tick(), self.upkeep.repair_after);
+                tokio::select! {
+                    () = self.tend() => saves.short_unrecorded_shards.set(0),
+                    never = unrecorded::keep_copies(&saves, tick, grace) => never,
+                }
             }
         }
     }
@@ -147,6 +164,7 @@ impl Repairer {
     async fn tend(&mut self) {
         let saves = self.saves.clone();
         let mut touches = saves.models.catalog.watch_uploads();
+        let mut member_changes = saves.member_changes.subscribe();
         // Whatever is read before the watch has begun must be read again.
         touches.next().await;
         let (mut next_tick, mut pace) = (Instant::now(), SHORTEST_TICK);
@@ -190,7 +208,7 @@ impl Repairer {
                     self.partners.note_pings(asked, silent);
                 }
                 () = saves.disk().changed() => {}
-                () = saves.members_changed.notified() => {
+                _ = member_changes.changed() => {
                     // A member that has just joined may not be serving yet, so ticks start fast and slow down.
                     self.resting.clear();
                     pace = SHORTEST_TICK;
@@ -549,7 +567,10 @@ impl Repairer {
             && self.unsearched().is_empty()
         {
             self.saves.tally.set(tally);
-            self.saves.tallied.replace((counted, self.failures));
+            let held = self.saves.disk().placement_groups().into_iter();
+            let read = held.filter(|id| self.uploads.contains_key(&id.upload)).collect();
+            let unrecorded = self.unrecorded().map(|it| it.id).collect();
+            self.saves.tallied.replace(Tallied { read, counted, unrecorded, failures: self.failures });
         }
         let mut needy = Vec::from_iter(forwards.into_iter().chain(backwards.into_iter().rev()));
         self.partners.take_turns(&mut needy);

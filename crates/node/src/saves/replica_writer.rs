@@ -11,6 +11,7 @@ use std::{io, thread};
 
 use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::{Blob, Delta};
+use tensorkeel_protocol::saving::{Holding, Question};
 use tensorkeel_transport::{Stream, Streams};
 
 use super::disk::{Claim, Disk, PlacementGroupLock, Shortage, each_chunk};
@@ -34,6 +35,9 @@ pub(super) struct ReplicaWriter {
 pub(crate) trait Arrivals: Send + Sync {
     /// Passes each chunk of `blob` to `sink` once it is here. It fails if none comes for a while. Blocks.
     fn read(&self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
+
+    /// Whether all of `blob` is here.
+    fn is_whole(&self, blob: &Blob) -> bool;
 }
 
 impl ReplicaWriter {
@@ -66,7 +70,13 @@ impl ReplicaWriter {
 
     /// Serves one exchange with another node.
     pub(super) fn serve(&self, stream: &mut Stream) -> io::Result<()> {
-        wire::serve(stream, &self.disk, |order, asker| self.keep(order, asker))
+        wire::serve(stream, self)
+    }
+
+    /// What this node has, on its disk and in memory.
+    pub(super) fn holding(&self, question: &Question) -> Holding {
+        let is_loaded = |blob| self.arrivals.get().is_some_and(|arrivals| arrivals.is_whole(blob));
+        Holding { loaded: question.shards.iter().map(is_loaded).collect(), ..self.disk.holding(question) }
     }
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
@@ -148,7 +158,7 @@ impl ReplicaWriter {
         asker: &mut dyn Asker,
     ) -> Result<(), Refusal> {
         let mut sources: Vec<_> = order.sources.iter().copied().filter(|&source| source != self.me).collect();
-        let (mut outcome, mut are_arriving) = (Ok(()), order.are_arriving);
+        let (mut outcome, mut are_arriving, all_sources) = (Ok(()), order.are_arriving, sources.len());
         for &blob in &order.blobs {
             asker.advanced(0).map_err(silent)?;
             let may_write = no_room.is_none() || self.disk.has(&blob);
@@ -158,8 +168,11 @@ impl ReplicaWriter {
                         || self.pull(lock, blob, &mut sources, asker)?
                         || (order.supplied.contains(&blob) && take_supply(lock, blob, asker)?)
                         || self.piece_together(lock, blob, &mut sources, asker)?);
-            // One blob that is lost must not keep the others from being mended.
-            if !kept {
+            if !kept && sources.len() == all_sources {
+                lock.note_beyond_repair(blob);
+            }
+            // One blob that is lost must not keep the others from being mended. A wrong supply is what its asker must hear of.
+            if !kept && (outcome.is_ok() || order.supplied.contains(&blob)) {
                 outcome = Err(no_room.cloned().unwrap_or(Refusal::Lacking(blob)));
             }
         }

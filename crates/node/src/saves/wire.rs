@@ -4,22 +4,23 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES, MAX_BLOB_BYTES, PlacementGroupId};
+use tensorkeel_protocol::saving::{Holding, Question};
 use tensorkeel_transport::{Service, Stream, Streams, Urgency};
 
-use super::disk::{Disk, each_chunk};
-use super::order::{Asker, Holding, Keep, Refusal};
+use super::disk::each_chunk;
+use super::order::{Asker, Keep, Refusal};
+use super::replica_writer::ReplicaWriter;
 
 /// Frames are tiny and show that a node is alive, so they do not queue behind payloads.
 const FRAMES: Urgency = Urgency::Turn;
 const PAYLOAD: Urgency = Urgency::Background;
 /// How long a node may take over its first word.
-const GREETING: Duration = Duration::from_secs(3);
+pub(super) const GREETING: Duration = Duration::from_secs(3);
 /// How long a source may stall in the middle of a blob.
 const SOURCE_STALL: Duration = Duration::from_secs(10);
 /// How long a replica writer or its asker may be silent. It covers a stalled source and a slow `fsync`.
@@ -39,8 +40,10 @@ pub(super) enum Order {
     /// A chunk or the list of hashes, as the blob's files have it. Each reading follows a `true`, and the last is
     /// followed by `false`.
     ReadUnverified(Blob, Range<u64>),
-    /// Answered by a [`Holding`].
-    Holds(PlacementGroupId, Vec<Blob>),
+    /// Answered by a [`Holding`] for each.
+    Holds(Vec<Question>),
+    /// Look after these, whose files you have under others. Answered by `true`.
+    TakeOn(Vec<PlacementGroupId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,14 +61,25 @@ pub(super) fn ping(streams: &Streams, peer: NodeId) -> bool {
     exchange(streams, peer, &Order::Ping, |stream| stream.receive(FRAMES)).unwrap_or(false)
 }
 
-/// What `peer` has of a placement group's `blobs`.
-pub(super) fn holding(
+/// The answers of `peer` to `questions`.
+pub(super) fn holdings(
     streams: &Streams,
     peer: NodeId,
-    placement_group: PlacementGroupId,
-    blobs: Vec<Blob>,
-) -> io::Result<Holding> {
-    exchange(streams, peer, &Order::Holds(placement_group, blobs), |stream| stream.receive(FRAMES))
+    questions: Vec<Question>,
+) -> io::Result<Vec<Holding>> {
+    let count = questions.len();
+    exchange(streams, peer, &Order::Holds(questions), |stream| {
+        (0..count).map(|_| stream.receive(FRAMES)).collect()
+    })
+}
+
+/// Has `peer` look after `placement_groups`.
+pub(super) fn take_on(
+    streams: &Streams,
+    peer: NodeId,
+    placement_groups: Vec<PlacementGroupId>,
+) -> io::Result<bool> {
+    exchange(streams, peer, &Order::TakeOn(placement_groups), |stream| stream.receive(FRAMES))
 }
 
 /// Passes what `source` has of `blob` to `sink`, unverified. Returns whether it has it.
@@ -138,15 +152,16 @@ pub(super) fn keep(
 }
 
 /// Serves one exchange.
-pub(super) fn serve(
-    stream: &mut Stream,
-    disk: &Arc<Disk>,
-    keep: impl FnOnce(&Keep, &mut dyn Asker) -> Result<(), Refusal>,
-) -> io::Result<()> {
+pub(super) fn serve(stream: &mut Stream, here: &ReplicaWriter) -> io::Result<()> {
+    let disk = &here.disk;
     stream.set_timeout(REPLICA_WRITER_STALL)?;
     match stream.receive(FRAMES)? {
         Order::Ping => stream.send(&disk.stays(), FRAMES),
-        Order::Holds(placement_group, blobs) => stream.send(&disk.holding(placement_group, &blobs), FRAMES),
+        Order::Holds(questions) => questions.iter().try_for_each(|it| stream.send(&here.holding(it), FRAMES)),
+        Order::TakeOn(placement_groups) => {
+            placement_groups.into_iter().for_each(|id| disk.take_on(id));
+            stream.send(&true, FRAMES)
+        }
         Order::ReadUnverified(blob, range) => {
             let len = range.end.checked_sub(range.start).filter(|_| blob.len <= MAX_BLOB_BYTES);
             if len.is_none_or(|len| len > blob.chunk_hashes_len().max(CHUNK_BYTES) as u64) {
@@ -169,7 +184,7 @@ pub(super) fn serve(
         Order::Keep(order) => {
             let mut asker = Remote { stream, unreported_bytes: 0, reported: Instant::now() };
             asker.report()?;
-            match keep(&order, &mut asker) {
+            match here.keep(&order, &mut asker) {
                 // The stream may have broken in the middle of a blob, so nothing more can be said on it.
                 Err(Refusal::Silent(reason)) => Err(io::Error::other(reason)),
                 outcome => asker.report().and_then(|()| stream.send(&Report::Done(outcome), FRAMES)),

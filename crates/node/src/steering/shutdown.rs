@@ -2,7 +2,10 @@
 //!
 //! If nodes drained as their signals came, whoever got the last one would be handed everything. So a node that can
 //! save its part of the directory first only says that it stops, and goes on serving. A wrong verdict costs misses.
-//! For saved weights it would cost a version, so they take stronger evidence.
+//! For saved weights it would cost a version, so there every other member must itself have announced its stop.
+//!
+//! A mark in etcd announces one. Without that, word of it is carried to the first few members that still run, in an
+//! order that all share, and is fetched from there. A node passes on all that it has heard before it ends.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -10,13 +13,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::{Member, NodeId};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::drain::STOP_TIMEOUT;
 use crate::directory::Directory;
@@ -31,48 +35,61 @@ const POLL: Duration = Duration::from_millis(10);
 /// How many members without a mark are asked whether they stay, and for how long.
 const MAX_ASKED: usize = 32;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many members must have taken word of a stop, and how many are tried at once for that.
+const RELAYS: usize = 3;
+const RELAYS_AT_ONCE: usize = 16;
 
 /// What this node knows and says about who is stopping.
 pub(crate) struct Shutdown {
     me: NodeId,
     directory: Rc<Directory>,
     catalog: Catalog,
-    /// This process stops. Do you stay?
-    calls: Rc<Calls<NodeId, bool>>,
+    /// These processes stop. Do you?
+    calls: Rc<Calls<Vec<NodeId>, Answer>>,
     has_begun: Cell<bool>,
-    /// The processes that have said that they stop, at most one of each node.
+    /// What it hears from now on may end with it.
+    is_ending: Cell<bool>,
+    /// The processes that have said that they stop, to any node.
     stopping: RefCell<BTreeSet<NodeId>>,
     /// Those that have refused a connection since this one began to stop.
     ended: RefCell<BTreeSet<NodeId>>,
-    /// Those that owned a shard at that time.
-    first_owners: RefCell<BTreeSet<NodeId>>,
-    /// Those whose records said nothing of leaving at that time.
-    first_unmarked: RefCell<BTreeSet<NodeId>>,
+    /// Those that were silent or ending when they were last asked.
+    asked_last: RefCell<BTreeSet<NodeId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    /// Further processes that stop, which may include the one that answers.
+    stopping: Vec<NodeId>,
+    /// It will pass on what it was told.
+    relays: bool,
 }
 
 impl Shutdown {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, catalog: Catalog) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links.clone(), Channel::Shutdown));
-        let (has_begun, stopping, ended, first_owners, first_unmarked) = Default::default();
+        let (has_begun, is_ending, stopping, ended, asked_last) = Default::default();
         let this = Rc::new(Self {
             me,
             directory,
             catalog,
             calls,
             has_begun,
+            is_ending,
             stopping,
             ended,
-            first_owners,
-            first_unmarked,
+            asked_last,
         });
         let told = this.clone();
         links.on_down(move |node, down| {
             told.ended.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
         });
         let asked = this.clone();
-        this.calls.serve(move |asker, _| {
-            asked.note_stop_of(asker);
-            std::future::ready(Ok(!asked.has_begun.get()))
+        this.calls.serve(move |theirs, _| {
+            let theirs = BTreeSet::from_iter(theirs);
+            let stopping = asked.stopping.borrow().difference(&theirs).copied().collect();
+            asked.note_stops(theirs);
+            std::future::ready(Ok(Answer { stopping, relays: !asked.is_ending.get() }))
         });
         this
     }
@@ -80,19 +97,27 @@ impl Shutdown {
     /// From now on this node tells whoever asks that it does not stay.
     pub(crate) fn begin(self: &Rc<Self>) {
         self.has_begun.set(true);
-        self.first_owners.replace(self.owners());
-        self.first_unmarked.replace(BTreeSet::from_iter(self.unmarked()));
-        // Without etcd it gets no mark, and its end would look like a crash. A larger cluster goes by numbers.
+        self.note_stops([self.me]);
+        // Without etcd it gets no mark, and its end would look like a crash.
         let mut others = self.unmarked();
         if self.directory.machine().topology().is_large() {
             // It has links with those already.
-            others.sort_by_key(|node| !self.first_owners.borrow().contains(node));
+            let owners = self.owners();
+            others.sort_by_key(|node| !owners.contains(node));
         }
-        let others = others.into_iter().chain(self.stopping.borrow().clone());
-        for node in others.filter(|&node| node != self.me).take(2 * MAX_ASKED) {
+        for node in others.into_iter().filter(|&node| node != self.me).take(2 * MAX_ASKED) {
             let this = self.clone();
-            spawn_local(async move { this.stays(node).await });
+            spawn_local(async move { this.exchange_with(node).await });
         }
+        let this = self.clone();
+        spawn_local(async move {
+            loop {
+                sleep(SIGNAL_GAP).await;
+                if this.knows_more_than_etcd() {
+                    this.exchange_with_relays().await;
+                }
+            }
+        });
     }
 
     /// Whether this node has been told to stop.
@@ -129,31 +154,47 @@ impl Shutdown {
 
     /// Runs `rest` of the stop, and meanwhile has other hosts keep this node's `last_copies`, unless all are stopping.
     pub(crate) async fn secure_beside(&self, last_copies: &LastCopies, rest: impl Future<Output = ()>) {
-        let (has_relied_on_others, ()) = tokio::join!(self.secure(last_copies), rest);
-        // The rest may have taken many seconds, in which one of them has died.
+        let first_look = async {
+            let has_relied_on_others = self.secure(last_copies).await;
+            if has_relied_on_others {
+                last_copies.have_keepers_verify().await;
+            }
+            has_relied_on_others
+        };
+        let (has_relied_on_others, ()) = tokio::join!(first_look, rest);
+        // The rest may have taken many seconds, in which one of them has died, or the last member has begun to stop.
         if has_relied_on_others {
             self.secure(last_copies).await;
+        } else if !last_copies.versions().is_empty() && self.does_everybody_stop().await {
+            last_copies.leave_in_place();
+        }
+        if !last_copies.versions().is_empty() {
+            let members = Vec::from_iter(self.unannounced().into_iter().take(MAX_ASKED).map(|it| it.name));
+            tracing::warn!(?members, "the cluster may go on, since these have announced no stop");
+        }
+        self.is_ending.set(true);
+        if self.knows_more_than_etcd() {
+            _ = timeout(MAX_SIGNAL_SPREAD, self.exchange_with_relays()).await;
         }
     }
 
     /// Returns whether other hosts keep everything.
     async fn secure(&self, last_copies: &LastCopies) -> bool {
-        let may_go_on = async || self.somebody_stays().await || self.others_may_return(last_copies);
-        let verdict = self.await_other_signals().then(|()| may_go_on()).shared();
+        let verdict = self.await_other_signals().then(|()| self.does_everybody_stop()).shared();
         let hand_over = async {
             if !last_copies.survey().await {
                 return;
             }
             match verdict.clone().await {
-                true => last_copies.hand_over(STOP_TIMEOUT).await,
-                false => std::future::pending().await,
+                true => std::future::pending().await,
+                false => last_copies.hand_over(STOP_TIMEOUT).await,
             }
         };
         let all_stop = async {
-            let mut goes_on = verdict.clone().await;
-            while goes_on {
+            let mut do_all_stop = verdict.clone().await;
+            while !do_all_stop {
                 sleep(SIGNAL_GAP).await;
-                goes_on = may_go_on().await;
+                do_all_stop = self.does_everybody_stop().await;
             }
         };
         tokio::select! {
@@ -166,23 +207,32 @@ impl Shutdown {
         }
     }
 
-    /// Whether the cluster may go on although nobody says so: a third or more of the shards' owners are silent, or a
-    /// third of the hosts are silent or have crashed. Such a host soon loses its shards, so the owners alone do not tell.
-    ///
-    /// Hosts that have left with a mark count on neither side, since they may be any number.
-    fn others_may_return(&self, last_copies: &LastCopies) -> bool {
-        let (owners, ended) = (&self.owners() | &self.first_owners.borrow(), self.ended.borrow());
-        let (gone, untold) = (&*ended | &self.stopping.borrow(), self.not_told_to_stop());
-        let (crashed, silent): (Vec<_>, Vec<_>) = untold.iter().partition(|node| ended.contains(node));
-        let mut hosts = &owners | &self.first_unmarked.borrow();
-        hosts.extend(&untold);
-        // Those that come back with the weights need nothing from this node.
-        let awaited = if last_copies.are_held_by(&crashed) { &silent } else { &untold };
-        [(owners, &silent), (hosts, awaited)].iter().any(|(group, absent)| {
-            let absent = absent.iter().filter(|node| group.contains(node)).count();
-            // One round of questions cannot reach all of a large cluster.
-            absent > 0 && 3 * absent >= group.len() && group.intersection(&gone).count() < MAX_ASKED
-        })
+    /// A member that is silent or has crashed may return, to a cluster that goes on.
+    async fn does_everybody_stop(&self) -> bool {
+        if !self.unannounced().is_empty() {
+            self.exchange_with_relays().await;
+        }
+        self.unannounced().is_empty()
+    }
+
+    /// The members that have neither a mark nor said that they stop. Drained and transient ones count too.
+    fn unannounced(&self) -> Vec<Member> {
+        let goes_on = |it: &&Member| !it.stopping && !self.stopping.borrow().contains(&it.id);
+        self.directory.machine().topology().members().filter(goes_on).cloned().collect()
+    }
+
+    fn knows_more_than_etcd(&self) -> bool {
+        let stopping = self.stopping.borrow();
+        self.directory.machine().topology().members().any(|it| !it.stopping && stopping.contains(&it.id))
+    }
+
+    async fn exchange_with_relays(&self) {
+        let mut others = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
+        others.retain(|node| *node != self.me && !self.ended.borrow().contains(node));
+        others.sort_by_key(|node| (self.asked_last.borrow().contains(node), node.key));
+        let answers =
+            stream::iter(others).map(|node| self.exchange_with(node)).buffer_unordered(RELAYS_AT_ONCE);
+        answers.filter(|&relays| std::future::ready(relays == Some(true))).take(RELAYS).count().await;
     }
 
     async fn announce(&self) {
@@ -220,17 +270,26 @@ impl Shutdown {
     }
 
     async fn stays(&self, node: NodeId) -> bool {
-        let answer = self.calls.call(node, self.me, Instant::now() + ANSWER_TIMEOUT).await;
-        if matches!(answer, Some(Ok(false))) {
-            self.note_stop_of(node);
-        }
-        matches!(answer, Some(Ok(true)))
+        self.exchange_with(node).await.is_some() && !self.stopping.borrow().contains(&node)
     }
 
-    fn note_stop_of(&self, node: NodeId) {
-        let mut stopping = self.stopping.borrow_mut();
-        stopping.retain(|earlier| earlier.key != node.key);
-        stopping.insert(node);
+    /// Each learns the stops that the other knows of. Returns whether `node` will pass them on, if it answers.
+    async fn exchange_with(&self, node: NodeId) -> Option<bool> {
+        let known = self.stopping.borrow().iter().copied().collect();
+        let answer = self.calls.call(node, known, Instant::now() + ANSWER_TIMEOUT).await.and_then(Result::ok);
+        match &answer {
+            Some(Answer { relays: true, .. }) => self.asked_last.borrow_mut().remove(&node),
+            _ => self.asked_last.borrow_mut().insert(node),
+        };
+        let Answer { stopping, relays } = answer?;
+        self.note_stops(stopping);
+        Some(relays)
+    }
+
+    fn note_stops(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        let (mut stopping, machine) = (self.stopping.borrow_mut(), self.directory.machine());
+        stopping.retain(|node| machine.topology().member(node.key).is_some_and(|it| it.id <= *node));
+        stopping.extend(nodes);
     }
 
     /// The other members of which neither a record nor their own word says that they leave.

@@ -77,6 +77,10 @@ impl Arrivals for WeightCache {
             sink(shard.extent.chunk(index).ok_or(io::ErrorKind::TimedOut)?)
         })
     }
+
+    fn is_whole(&self, blob: &Blob) -> bool {
+        self.get(blob).is_some_and(|shard| shard.is_complete())
+    }
 }
 
 impl Resident {

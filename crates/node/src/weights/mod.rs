@@ -10,6 +10,7 @@ mod cache;
 mod declared;
 mod feed;
 mod holds;
+mod pruning;
 mod rebuild;
 mod relay;
 mod rollout;
@@ -37,6 +38,7 @@ use tokio::time::{Instant, timeout_at};
 use self::cache::WeightCache;
 use self::declared::Declared;
 use self::holds::Holds;
+use self::pruning::Pruning;
 use self::relay::Relay;
 use self::rollout::Order;
 use self::spread::{Cargo, Load, Spread};
@@ -66,6 +68,7 @@ pub(crate) struct Weights {
     stalled_for_good: Notify,
     declared: Declared,
     upcoming: Upcoming,
+    pruning: Pruning,
     orders: Rc<Calls<(Order, Selection, Moment), LoadProgress>>,
     usage: Rc<Calls<ModelName, BTreeSet<VersionName>>>,
 }
@@ -124,6 +127,7 @@ impl Weights {
             stalled_for_good: Notify::new(),
             declared: Declared::new(&config.data_dir),
             upcoming: Upcoming::default(),
+            pruning: Pruning::default(),
             orders: Calls::new(links.clone(), Channel::Rollouts),
             usage: Calls::new(links.clone(), Channel::WeightsInUse),
         });
@@ -186,7 +190,11 @@ impl Weights {
             }
             WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
             WeightsRequest::InUse(model, nodes) => {
-                WeightsResponse::InUse(usage::gather(self, &model, nodes.as_deref()).await?)
+                WeightsResponse::InUse(usage::gather(self, &model, &nodes).await)
+            }
+            WeightsRequest::Prunable(model, keep_last) => {
+                let late = |_| Error::Unavailable("etcd or the other nodes did not answer in time".into());
+                timeout_at(deadline, pruning::prunable(self, &model, keep_last)).await.map_err(late)??
             }
             WeightsRequest::Declare(selection, nodes) => WeightsResponse::Rollout(
                 rollout::give(self, Order::Declare, selection, nodes, deadline).await?,

@@ -28,6 +28,7 @@ use super::feed::{Received, Source, Transfer};
 use super::holds::Hold;
 use super::rebuild::Rebuild;
 use super::{Message, Weights};
+use crate::saves::Search;
 
 /// When nothing has arrived for this long, the holders are looked up again: they may have been replaced.
 pub(super) const STALL: Duration = Duration::from_secs(2);
@@ -80,6 +81,8 @@ pub(super) struct Spread {
     wants: RefCell<Vec<Rc<Want>>>,
     /// The listed holders have once brought nothing for a while.
     has_stalled: Cell<bool>,
+    /// Who has been found since to have each blob, on a disk or in memory.
+    found: RefCell<BTreeMap<Blob, Vec<NodeId>>>,
     /// How often the holders have lacked each of some blobs.
     lacked: RefCell<HashMap<Blob, usize>>,
     /// `None` while nothing is lacking.
@@ -147,7 +150,7 @@ impl Spread {
         let located = RefCell::new(located);
         let before = |sum: &mut u64, blob: &Blob| Some(std::mem::replace(sum, *sum + blob.chunks() as u64));
         let first_chunks = blobs.iter().scan(0, before).collect();
-        let (wants, has_stalled, lacked, running) = Default::default();
+        let (wants, has_stalled, found, lacked, running) = Default::default();
         Rc::new(Self {
             weights,
             cargo,
@@ -157,6 +160,7 @@ impl Spread {
             located,
             wants,
             has_stalled,
+            found,
             lacked,
             running,
         })
@@ -412,7 +416,7 @@ impl Spread {
     }
 
     async fn watch_for_stalls(this: Weak<Self>) {
-        let mut before = 0;
+        let (mut before, mut stalls) = (0, BTreeMap::<_, u32>::new());
         for turn in 0.. {
             sleep(STALL).await;
             let Some(this) = this.upgrade() else { return };
@@ -431,10 +435,17 @@ impl Spread {
                     let upload = (!located.stale).then_some(located.upload.id);
                     this.has_stalled.set(true);
                     this.relocate(located);
-                    if upload.is_some()
-                        && let Ok(Ok(losses)) = timeout(STALL, this.weights.saves.lost(upload)).await
-                    {
-                        lost.extend(losses.into_iter().flat_map(|(_, blobs)| blobs));
+                    if let Some(upload) = upload {
+                        // Hundreds of nodes may be waiting, so each asks all the others ever more rarely.
+                        let count = *stalls.entry(upload).and_modify(|count| *count += 1).or_insert(1);
+                        let search =
+                            if count.is_power_of_two() { Search::InDoubt } else { Search::BeforeLoss };
+                        let evidence = timeout(3 * STALL, this.weights.saves.evidence_on(upload, search));
+                        if let Ok(Ok(Some(evidence))) = evidence.await {
+                            lost = evidence.beyond_reach();
+                            this.found.borrow_mut().extend(evidence.into_sources());
+                            this.refresh_peers();
+                        }
                     }
                 }
                 let is_lost = |shard: u32| {
@@ -471,8 +482,24 @@ impl Spread {
         trackers
     }
 
-    /// After a restore of the catalog, this node may have the only copy although it is not listed.
+    /// The known holders, and whoever else has been found to have the shards.
     fn holders(&self) -> Holders {
+        let (found, mut groups) = (self.found.borrow(), BTreeMap::<_, Vec<u32>>::new());
+        if found.is_empty() {
+            return self.known_holders();
+        }
+        for (shards, nodes) in self.known_holders() {
+            for shard in shards.iter() {
+                let others = found.get(&self.blobs[shard as usize]).into_iter().flatten();
+                let all = nodes.iter().chain(others.filter(|node| !nodes.contains(node)));
+                groups.entry(Vec::from_iter(all.copied())).or_default().push(shard);
+            }
+        }
+        groups.into_iter().map(|(nodes, shards)| (shards.into_iter().collect(), nodes)).collect()
+    }
+
+    /// After a restore of the catalog, this node may have the only copy although it is not listed.
+    fn known_holders(&self) -> Holders {
         let (me, disk, mut holders) = (self.weights.links.id(), self.weights.saves.disk(), Holders::new());
         for (mut shards, nodes) in self.listed_holders() {
             if (nodes.is_empty() || self.has_stalled.get()) && !nodes.contains(&me) {

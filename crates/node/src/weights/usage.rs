@@ -4,27 +4,33 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use tensorkeel_core::weights::{ModelName, VersionName};
-use tensorkeel_core::{Member, Name, Result};
+use tensorkeel_core::{Member, Name, NodeId};
 use tokio::time::{Instant, timeout};
 
 use super::Weights;
 use super::rollout::ANSWER_TIME;
 
-/// What `nodes` use, or all. One that is silent is passed over, or a dead host would let old versions fill the disks.
+/// What those of `nodes` use that answer.
+pub(super) async fn gather(weights: &Weights, model: &ModelName, nodes: &[Name]) -> BTreeSet<VersionName> {
+    let answers = ask_each(weights, model, |member| nodes.contains(&member.name)).await;
+    answers.into_iter().filter_map(|(_, answer)| answer).flatten().collect()
+}
+
+/// What each member uses that `is_asked`, unless it is silent.
 ///
 /// The caller's deadline does not shorten the wait, since every node would then seem silent.
-pub(super) async fn gather(
+pub(super) async fn ask_each(
     weights: &Weights,
     model: &ModelName,
-    nodes: Option<&[Name]>,
-) -> Result<BTreeSet<VersionName>> {
-    let is_asked = |it: &&Member| nodes.is_none_or(|nodes| nodes.contains(&it.name));
+    is_asked: impl Fn(&&Member) -> bool,
+) -> Vec<(NodeId, Option<BTreeSet<VersionName>>)> {
     let asked =
         Vec::from_iter(weights.directory.machine().topology().members().filter(is_asked).map(|it| it.id));
-    let deadline = Instant::now() + ANSWER_TIME;
-    let answers =
-        join_all(asked.into_iter().map(|node| weights.usage.call(node, model.clone(), deadline))).await;
-    Ok(answers.into_iter().flatten().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    join_all(asked.into_iter().map(async |node| (node, ask(weights, model, node).await))).await
+}
+
+pub(super) async fn ask(weights: &Weights, model: &ModelName, node: NodeId) -> Option<BTreeSet<VersionName>> {
+    weights.usage.call(node, model.clone(), Instant::now() + ANSWER_TIME).await?.ok()
 }
 
 /// The versions that are open or being opened on this node, and those that are declared here.

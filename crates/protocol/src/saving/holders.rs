@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tensorkeel_core::weights::{PlacementGroup, UploadId};
+use tensorkeel_core::weights::PlacementGroup;
 use tensorkeel_core::{Digest, Member, Name, NodeId, NodeKey};
 
 use super::Safeguard;
@@ -32,11 +32,12 @@ impl Hosts {
         let copies = Member::saved_copies_of(staying.iter().chain(&draining));
         let (unusable, usable): (Vec<_>, Vec<_>) =
             staying.into_iter().partition(|member| shunned.contains(&member.id));
+        let failed = || unusable.iter().filter(|member| !member.stopping);
         let is_down = |member: &&Member| {
-            unusable.iter().filter(|other| other.shares_rack_with(member)).count() >= SHUNNED_PER_RACK
+            failed().filter(|other| other.shares_rack_with(member)).count() >= SHUNNED_PER_RACK
         };
         Self {
-            racks_down: unusable.iter().filter(is_down).filter_map(|member| member.rack.clone()).collect(),
+            racks_down: failed().filter(is_down).filter_map(|member| member.rack.clone()).collect(),
             usable: usable.into_iter().map(|member| (member.id.key, member)).collect(),
             passed_over: unusable.into_iter().chain(draining).map(|member| (member.id.key, member)).collect(),
             heard: BTreeSet::new(),
@@ -87,7 +88,9 @@ impl Hosts {
         let ranks = BTreeMap::from_iter(failed.iter().zip(0..));
         let rank = |member: &Member| ranks.get(&member.id.key).copied();
         let mut others: Vec<_> = self.usable.values().collect();
-        others.sort_by_cached_key(|it| (rank(it), self.is_rack_down(it), Reverse(mix(seed, it.id.key.0))));
+        others.sort_by_cached_key(|it| {
+            (rank(it), self.has_departed(it), self.is_rack_down(it), Reverse(mix(seed, it.id.key.0)))
+        });
         let preferred = preferred.into_iter().filter_map(|key| self.usable.get(&key));
         let preferred = Vec::from_iter(preferred.filter(|member| rank(member).is_none()));
         let first = *preferred.first().or(others.first())?;
@@ -124,7 +127,7 @@ impl Hosts {
 
     /// The holders that `me`, which has files of `placement_group`, should bring about.
     ///
-    /// Placement groups with the same holders get the same newcomer, which keeps a version on few pairs of hosts.
+    /// Placement groups with the same holders get the same newcomer, whatever their versions, since those may share files.
     /// The nodes that have `failed`, the latest last, are tried only after every other, unless their copies count.
     pub fn repair(
         &self,
@@ -135,8 +138,7 @@ impl Hosts {
         let counted = self.counted(placement_group);
         let failed =
             Vec::from_iter(failed.iter().copied().filter(|&key| counted.iter().all(|it| it.id.key != key)));
-        let seed =
-            placement_group.holders.iter().fold(placement_group.id.upload.0, |seed, id| seed ^ id.key.0);
+        let seed = seed_of(&placement_group.holders);
         let preferred = self.preferred(placement_group, me);
         let chosen =
             self.choose_despite(preferred.iter().copied(), seed, &failed, counted.len() < self.copies)?;
@@ -173,8 +175,19 @@ impl Hosts {
         counted.chain(&placement_group.holders).map(|id| id.key).chain([me]).collect()
     }
 
+    /// The nodes of other racks that were passed over for their neighbours' failures, if all of `chosen` share one.
+    pub fn overlooked(&self, chosen: &[Member]) -> Vec<&Member> {
+        let first = chosen.first().filter(|first| chosen.iter().all(|it| it.shares_rack_with(first)));
+        let is_apart = |it: &&Member| first.is_some_and(|first| !it.shares_rack_with(first));
+        self.usable.values().filter(is_apart).filter(|it| !self.has_departed(it)).collect()
+    }
+
     fn is_apart(&self, member: &Member, from: &Member) -> bool {
-        !member.shares_rack_with(from) && !self.is_rack_down(member)
+        !member.shares_rack_with(from) && !self.is_rack_down(member) && !self.has_departed(member)
+    }
+
+    fn has_departed(&self, member: &Member) -> bool {
+        member.stopping || member.silent && !self.heard.contains(&member.id)
     }
 
     fn is_rack_down(&self, member: &Member) -> bool {
@@ -183,18 +196,25 @@ impl Hosts {
     }
 }
 
-/// The nodes on which `me` can leave a copy of `upload` as it stops, best first. They are on other hosts, and not stopping.
+/// The nodes on which `me` can leave a copy as it stops, best first. They are on other hosts, and not stopping.
 ///
 /// The `holders` come first, even if they are being drained, since a drain waits for their copies. All nodes put the
-/// others in the same order, so two holders that stop together make one copy between them.
-pub fn receivers(mut members: Vec<Member>, me: NodeKey, holders: &[NodeId], upload: UploadId) -> Vec<Member> {
+/// others in the same order, so two holders that stop together make one copy between them, of all their versions.
+pub fn receivers(mut members: Vec<Member>, me: NodeKey, holders: &[NodeId]) -> Vec<Member> {
     let host = members.iter().find(|member| member.id.key == me).map(|me| me.host.clone());
     let is_holder = |member: &Member| holders.iter().any(|holder| holder.key == member.id.key);
     members.retain(|it| {
         Some(&it.host) != host.as_ref() && !it.stopping && (it.may_keep_files() || is_holder(it))
     });
-    members.sort_by_cached_key(|member| Reverse((is_holder(member), mix(upload.0, member.id.key.0))));
+    let seed = seed_of(holders);
+    members.sort_by_cached_key(|member| {
+        Reverse((is_holder(member), !member.silent, mix(seed, member.id.key.0)))
+    });
     members
+}
+
+fn seed_of(holders: &[NodeId]) -> u64 {
+    holders.iter().fold(0, |seed, id| seed ^ id.key.0)
 }
 
 pub(super) fn mix(a: u64, b: u64) -> u64 {
@@ -212,7 +232,7 @@ fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>, copies: usi
 #[cfg(test)]
 mod tests {
     use tensorkeel_core::Incarnation;
-    use tensorkeel_core::weights::PlacementGroupId;
+    use tensorkeel_core::weights::{PlacementGroupId, UploadId};
 
     use super::*;
 
@@ -314,7 +334,7 @@ mod tests {
         let mut all = members("abacdefg");
         let holders = [all[0].id, all[1].id];
         let of = |all: &[Member], me| {
-            let receivers = receivers(all.to_vec(), NodeKey(me), &holders, UploadId(7));
+            let receivers = receivers(all.to_vec(), NodeKey(me), &holders);
             Vec::from_iter(receivers.iter().map(|member| member.id.key.0))
         };
         (all[1].draining, all[3].draining, all[4].stopping) = (true, true, true);
@@ -340,6 +360,17 @@ mod tests {
         assert_eq!(repair(&all, &[2, 3, 4], &four, 0), None);
         all[0].transient = true;
         assert_eq!(repair(&all, &[2, 3], &two, 0), Some(vec![1, 4, 0]));
+    }
+
+    #[test]
+    fn hosts_that_have_departed_come_last() {
+        let mut all = members("abcdefghijkl");
+        for (index, member) in all.iter_mut().enumerate().skip(2) {
+            (member.stopping, member.silent) = (index % 2 == 0, index % 2 == 1);
+        }
+        let hosts = Hosts::new(all.clone(), &BTreeSet::new());
+
+        assert!((0..20).all(|seed| hosts.choose([NodeKey(0)], seed).unwrap() == all[..2]));
     }
 
     #[test]

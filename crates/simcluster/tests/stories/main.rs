@@ -28,6 +28,7 @@ mod ranks;
 mod recovered;
 mod room;
 mod routing;
+mod saved;
 mod scale;
 mod seats;
 mod simulator;

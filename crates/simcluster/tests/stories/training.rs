@@ -67,7 +67,10 @@ fn a_prune_spares_what_is_named_open_or_rolled_out_and_goes_on_beside_a_dead_hos
         sim.lose_power(3);
         let (client, nodes) =
             (sim.client(0).with_timeout(Duration::from_secs(30)), [Name::new(&sim.name(2))?]);
-        for step in 5..12 {
+        // The dead host can have opened no version that is saved after a prune has missed it.
+        publish(&client, 5, 5).await?;
+        assert!(prune(&client, 2).await?.is_empty());
+        for step in 6..12 {
             publish(&client, step, step).await?;
         }
         client.alias(MODEL, "stable", Some("5")).await?;

@@ -173,7 +173,8 @@ async fn a_whole_cluster_stops_and_comes_back_with_its_disks() -> Result<()> {
     cluster.pause(2)?;
     cluster.kill(3).await?;
 
-    cluster.stop().await?;
+    let failure = cluster.stop().await.expect_err("the dead host has announced no stop").to_string();
+    assert!(failure.contains("the last copy of model@1,"), "{failure}");
     assert!(!pids.iter().any(|pid| Path::new(&format!("/proc/{pid}")).exists()));
     cluster.start_again().await?;
 

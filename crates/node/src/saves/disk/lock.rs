@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use tensorkeel_core::weights::{Blob, PlacementGroupId};
-use tensorkeel_protocol::saving::Safeguard;
+use tensorkeel_protocol::saving::{Presence, Safeguard};
 
 use super::file::{BlobWriter, RawBlob, each_chunk};
 use super::{Claim, Disk};
@@ -33,6 +33,8 @@ pub(in crate::saves) struct PlacementGroupLock {
     damaged: Vec<(PlacementGroupId, Blob)>,
     /// The blobs of which the disk had no file when this order looked.
     absent: BTreeSet<Blob>,
+    /// Those whose file here this order has read, and found to have wrong bytes.
+    wrong: BTreeSet<Blob>,
     removed: bool,
 }
 
@@ -55,6 +57,7 @@ impl Disk {
             claim: None,
             damaged: Vec::new(),
             absent: BTreeSet::new(),
+            wrong: BTreeSet::new(),
             removed: false,
         })
     }
@@ -78,6 +81,19 @@ impl PlacementGroupLock {
     pub(in crate::saves) fn note_verified(&self, is_whole: bool) {
         self.disk.index.lock().placement_groups.entry(self.placement_group).or_default().is_verified =
             is_whole;
+    }
+
+    /// Takes in that every other holder has answered, and their files and this one together do not make `blob`.
+    pub(in crate::saves) fn note_beyond_repair(&self, blob: Blob) {
+        if self.wrong.contains(&blob) {
+            let mut index = self.disk.index.lock();
+            index
+                .placement_groups
+                .entry(self.placement_group)
+                .or_default()
+                .damage
+                .insert(blob, Presence::Absent);
+        }
     }
 
     /// While this lock lasts, other nodes are told not to rely on the files.
@@ -104,14 +120,22 @@ impl PlacementGroupLock {
         let calls = &self.disk.calls;
         let mut read = |bytes| {
             self.claim.iter().for_each(|claim| claim.note_progress());
-            read(bytes)
+            read(bytes).map_err(|_| io::ErrorKind::BrokenPipe.into())
         };
-        let mut is_intact = |path: &PathBuf| {
-            let Ok(raw) = RawBlob::open(calls, path, blob) else { return false };
-            each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |chunk| read(chunk.len())).is_ok()
+        let mut verify = |path: &PathBuf| {
+            let raw = RawBlob::open(calls, path, blob)?;
+            each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |chunk| read(chunk.len()))
         };
         let path = self.disk.path(self.placement_group, &blob);
-        let mut found = if Safeguard::VerifyBeforeReceipt.is_on() { is_intact(&path) } else { path.exists() };
+        let own =
+            if Safeguard::VerifyBeforeReceipt.is_on() { verify(&path) } else { path.metadata().map(drop) };
+        let mut found = own.is_ok();
+        // An asker that has left says nothing about the file.
+        if let Some(kind) = own.err().map(|error| error.kind()).filter(|&it| it != io::ErrorKind::BrokenPipe)
+        {
+            self.disk.index.lock().doubt(self.placement_group, blob);
+            self.wrong.extend((kind == io::ErrorKind::InvalidData).then_some(blob));
+        }
         if !found {
             self.damaged
                 .extend(self.disk.other_names(self.placement_group, blob).into_iter().map(|it| (it, blob)));
@@ -125,7 +149,7 @@ impl PlacementGroupLock {
             // The link comes first, so that what is verified is this file whatever befalls the other name.
             let link = self.vacant_name(&blob);
             let is_linked = calls.make(|| fs::hard_link(self.disk.path(other, &blob), &link)).is_ok();
-            found = is_linked && is_intact(&link);
+            found = is_linked && verify(&link).is_ok();
             if found {
                 calls.make(|| fs::rename(&link, &path))?;
             } else if is_linked {
@@ -212,6 +236,12 @@ impl PlacementGroupLock {
         self.removed = self.disk.blobs_of(self.placement_group).is_empty()
             && remove().err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound);
         self.removed
+    }
+
+    /// The same if its directory is no longer there.
+    pub(in crate::saves) fn forget_if_gone(self) -> bool {
+        let is_there = self.disk.calls.make(|| self.disk.dir(self.placement_group).try_exists());
+        is_there.is_ok_and(|is_there| !is_there) && self.remove().is_ok()
     }
 
     fn flush(&mut self) -> io::Result<()> {

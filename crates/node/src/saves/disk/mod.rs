@@ -7,6 +7,7 @@
 mod calls;
 mod file;
 mod lock;
+mod presence;
 mod shard;
 mod space;
 
@@ -23,6 +24,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tensorkeel_core::weights::{Blob, ChunkHashes, Hash, MAX_BLOB_BYTES, PlacementGroupId, UploadId};
+use tensorkeel_protocol::saving::Presence;
 use tokio::sync::Notify;
 
 use calls::Calls;
@@ -32,8 +34,6 @@ pub(super) use lock::PlacementGroupLock;
 pub(crate) use shard::ShardFile;
 use space::Claims;
 pub(super) use space::{Claim, Shortage};
-
-use super::order::Holding;
 
 /// The directory's name ends in the version of its format.
 const DIRECTORY_PREFIX: &str = "weights-";
@@ -54,6 +54,8 @@ pub(crate) struct Disk {
     root: PathBuf,
     /// The directories above `root` have been fsynced since it was made.
     is_root_durable: AtomicBool,
+    /// It could not be listed, so it may have any file.
+    is_root_unreadable: bool,
     is_stopping: AtomicBool,
     index: Mutex<Index>,
     changed: Notify,
@@ -80,6 +82,12 @@ struct Entry {
     blobs: BTreeSet<Blob>,
     /// Those whose files have been found damaged under another placement group's name, and not intact since.
     shares_damage: BTreeSet<Blob>,
+    /// Those that have failed a read and not been found intact since, with what others are told of each.
+    damage: BTreeMap<Blob, Presence>,
+    /// Its directory could not be listed, so it may have any file.
+    is_unreadable: bool,
+    /// When a publisher last asked for it just before a commit.
+    committing_since: Option<Instant>,
     last_used: Option<Instant>,
     /// Its files were given up and could not be deleted, and none has been taken on since.
     is_left_over: bool,
@@ -109,7 +117,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Lists what `data_dir` holds, and removes files whose writing was interrupted. Blocks.
+    /// Lists what `data_dir` holds, as far as that can be read, and removes files whose writing was interrupted. Blocks.
     pub(crate) fn load(data_dir: &Path) -> io::Result<Arc<Self>> {
         let root = std::path::absolute(data_dir)?.join(format!("{DIRECTORY_PREFIX}{FORMAT}"));
         Self::check_format(data_dir)?;
@@ -121,14 +129,32 @@ impl Disk {
         }
 
         let (is_root_durable, is_stopping, index, changed, calls, claims, hung_after) = Default::default();
-        let disk = Self { root, is_root_durable, is_stopping, index, changed, calls, claims, hung_after };
-        for placement_group in names_in(&disk.root)?.iter().filter_map(|name| parse_placement_group(name)) {
-            disk.index.lock().placement_groups.entry(placement_group).or_default();
-            for name in names_in(&disk.dir(placement_group))? {
+        let list = |dir: &Path| {
+            names_in(dir).inspect_err(|error| tracing::warn!(%error, "saved weights are damaged")).ok()
+        };
+        let folders = list(&root);
+        let is_root_unreadable = folders.is_none();
+        let disk = Self {
+            root,
+            is_root_durable,
+            is_root_unreadable,
+            is_stopping,
+            index,
+            changed,
+            calls,
+            claims,
+            hung_after,
+        };
+        for placement_group in folders.iter().flatten().filter_map(|name| parse_placement_group(name)) {
+            let names = list(&disk.dir(placement_group));
+            disk.index.lock().placement_groups.entry(placement_group).or_default().is_unreadable =
+                names.is_none();
+            for name in names.into_iter().flatten() {
                 match parse_blob(&name) {
                     Some(blob) => disk.index.lock().add(placement_group, blob),
+                    // One that stays is never read.
                     None if name.ends_with(lock::UNFINISHED) => {
-                        fs::remove_file(disk.dir(placement_group).join(name))?
+                        _ = fs::remove_file(disk.dir(placement_group).join(name))
                     }
                     None => {}
                 }
@@ -140,17 +166,6 @@ impl Disk {
     /// Whether `blob` is listed here. Only reading it tells whether it is intact.
     pub(crate) fn has(&self, blob: &Blob) -> bool {
         self.index.lock().blobs.contains_key(blob)
-    }
-
-    /// What another node is told about the `blobs` of `placement_group`.
-    pub(super) fn holding(&self, placement_group: PlacementGroupId, blobs: &[Blob]) -> Holding {
-        let index = self.index.lock();
-        let is_sound = index.placement_groups.get(&placement_group).is_some_and(|entry| {
-            entry.is_verified && !entry.is_going && blobs.iter().all(|blob| entry.blobs.contains(blob))
-        });
-        // Read under the index's lock, so that a stop which begins later finds these files.
-        let (has, stays) = (blobs.iter().map(|blob| index.blobs.contains_key(blob)).collect(), self.stays());
-        Holding { has, stays, is_kept: stays && is_sound }
     }
 
     /// From now on, other nodes are told not to rely on this disk.
@@ -213,17 +228,31 @@ impl Disk {
         since.is_some_and(|since| since.elapsed() >= STALL)
     }
 
-    /// Reads a byte from the device, so that a disk which nobody else reads is seen to hang. Blocks.
+    /// Reads a byte from the device, so that a disk which nobody else reads is seen to hang, fail or vanish. Blocks.
     pub(super) fn probe(&self) {
-        let first = self.index.lock().blobs.iter().next().map(|(blob, places)| self.path(places[0], blob));
+        let first = self.index.lock().blobs.iter().next().map(|(&blob, places)| (places[0], blob));
+        let Some((placement_group, blob)) = first else { return };
         let read = |path| {
             let file = fs::File::open(path)?;
             rustix::fs::fadvise(&file, 0, PROBE_BYTES.try_into().ok(), rustix::fs::Advice::DontNeed)?;
             rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
             file.read_at(&mut [0], 0)
         };
-        // Errors are for the scrubber to find.
-        let _ = self.calls.make(|| first.map(read));
+        if let Err(error) = self.calls.make(|| read(self.path(placement_group, &blob)))
+            && self.index.lock().doubt(placement_group, blob)
+        {
+            self.report_damage(placement_group, blob, error);
+            for id in self.placement_groups() {
+                self.blobs_of(id).into_iter().for_each(|blob| _ = self.look_at(id, blob));
+            }
+        }
+    }
+
+    /// Has the repairer look after `placement_group`, whose files are here under others.
+    pub(super) fn take_on(&self, placement_group: PlacementGroupId) {
+        self.expect(placement_group);
+        self.index.lock().note_damage(placement_group);
+        self.changed.notify_one();
     }
 
     /// Lists `placement_group` as one that is about to have a directory. It touches no file.
@@ -302,6 +331,7 @@ impl Disk {
         self.other_names(placement_group, blob)
             .into_iter()
             .for_each(|it| self.report_shared_damage(it, blob));
+        self.index.lock().doubt(placement_group, blob);
         if self.index.lock().note_damage(placement_group) {
             tracing::warn!(dir = %self.dir(placement_group).display(), %error, "saved weights are damaged");
         }
@@ -323,6 +353,7 @@ impl Disk {
         let mut index = self.index.lock();
         let entry = index.placement_groups.get_mut(&placement_group).filter(|it| it.blobs.contains(&blob));
         if entry.is_some_and(|it| it.shares_damage.insert(blob)) {
+            index.doubt(placement_group, blob);
             index.note_damage(placement_group);
             self.changed.notify_one();
         }
@@ -346,6 +377,13 @@ impl Disk {
 }
 
 impl Index {
+    /// Takes in that a file has failed a read. Returns whether it is listed, and was thought intact.
+    fn doubt(&mut self, placement_group: PlacementGroupId, blob: Blob) -> bool {
+        let entry = self.placement_groups.get_mut(&placement_group);
+        let entry = entry.filter(|it| it.blobs.contains(&blob) && !it.damage.contains_key(&blob));
+        entry.map(|entry| entry.damage.insert(blob, Presence::Unknown)).is_some()
+    }
+
     /// Returns whether the repairer has yet to hear of it.
     fn note_damage(&mut self, placement_group: PlacementGroupId) -> bool {
         self.placement_groups.entry(placement_group).and_modify(|entry| entry.is_verified = false);
@@ -356,6 +394,7 @@ impl Index {
         let entry = self.placement_groups.entry(placement_group).or_default();
         entry.is_left_over = false;
         entry.shares_damage.remove(&blob);
+        entry.damage.remove(&blob);
         if entry.blobs.insert(blob) {
             self.blobs.entry(blob).or_default().push(placement_group);
         }

@@ -171,3 +171,16 @@ fn weights_of_another_format_are_refused() {
     fs::create_dir(dir.path().join("weights-2")).unwrap();
     assert!(Disk::load(dir.path()).is_err_and(|error| error.to_string().contains("format 2")));
 }
+
+#[test]
+fn a_folder_that_cannot_be_listed_may_hold_anything_and_keeps_no_other_from_loading() {
+    let ((dir, disk), (bytes, blob)) = (saved(), contents());
+    let folder = disk.dir(placement_group(2));
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    fs::create_dir(disk.dir(placement_group(1)).join("unremovable.part")).unwrap();
+
+    let disk = Disk::load(dir.path()).unwrap();
+
+    assert_eq!(read(&disk, blob).unwrap(), bytes);
+    assert_eq!(disk.look_at(placement_group(2), Blob::of(b"other")), Presence::Unknown);
+}

@@ -91,7 +91,8 @@ async fn a_last_copy_goes_to_another_host_if_its_receiver_leaves_halfway() -> Re
 async fn a_last_copy_is_handed_over_without_etcd_and_on_from_there() -> Result<()> {
     let (cluster, files, mut left) = start(5, 0, &[]).await?;
     let holder = cluster.connect(left[0]).await?;
-    until("it has read the record", async || Ok(holder.status().await?.saved_shards == 6)).await?;
+    // It then knows the record.
+    holder.locate(MODEL, "1").await?;
     cluster.metadata().kill(Members::All).await?;
 
     try_join_all(left.iter().map(|&host| cluster.terminate(host))).await?;
@@ -130,7 +131,8 @@ async fn a_last_holder_whose_copy_finds_no_taker_names_the_version_and_fails() -
 async fn a_holder_that_is_cut_off_does_not_take_the_silence_for_a_stop_of_the_whole_cluster() -> Result<()> {
     let (cluster, _, holders) = start(3, 0, &[]).await?;
     let holder = cluster.connect(holders[0]).await?;
-    until("it has read the record", async || Ok(holder.status().await?.saved_shards == 6)).await?;
+    // It then knows the record.
+    holder.locate(MODEL, "1").await?;
     cluster.isolate(holders[0]).await?;
 
     assert_names_the_version(&cluster, holders[0]).await;
@@ -156,12 +158,15 @@ async fn holders_do_not_take_themselves_for_the_whole_cluster_once_a_stalled_hos
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_whole_cluster_stops_well_although_a_holder_is_silent_and_still_owns_its_shards() -> Result<()> {
+async fn a_stop_of_all_hosts_but_a_silent_holder_fails_on_the_other_holder_alone() -> Result<()> {
     let (cluster, _, holders) = start(4, 0, &[]).await?;
+    cluster.connect(holders[0]).await?.locate(MODEL, "1").await?;
     cluster.metadata().kill(Members::All).await?;
     cluster.pause(holders[1])?;
 
-    try_join_all((0..4).filter(|&host| host != holders[1]).map(|host| cluster.terminate(host))).await?;
+    try_join_all((0..4).filter(|host| !holders.contains(host)).map(|host| cluster.terminate(host))).await?;
+
+    assert_names_the_version(&cluster, holders[0]).await;
     Ok(())
 }
 
@@ -179,9 +184,11 @@ async fn a_rolling_restart_copies_nothing() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_whole_cluster_stops_well_with_a_dead_holder_without_etcd_and_host_by_host() -> Result<()> {
+async fn a_whole_cluster_stops_well_without_etcd_and_host_by_host_but_not_with_a_dead_holder() -> Result<()> {
     let (cluster, files, holders) = start(3, 0, &[]).await?;
     cluster.kill(holders[1]).await?;
+    cluster.terminate((0..3).find(|host| !holders.contains(host)).unwrap()).await?;
+    assert_names_the_version(&cluster, holders[0]).await;
     cluster.stop().await?;
 
     cluster.start_again().await?;

@@ -1,0 +1,72 @@
+//! A prune takes silence for no answer.
+
+use tokio::time::Instant;
+
+use super::*;
+
+async fn prune(sim: &Sim, host: usize) -> Result<Vec<String>> {
+    let deleted = sim.client(host).with_timeout(TIMEOUT).prune(MODEL, 1.try_into()?).await?;
+    Ok(deleted.iter().map(ToString::to_string).collect())
+}
+
+#[test]
+fn a_version_that_no_host_shows_is_not_among_those_that_are_kept() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (holders, others) = publish(&sim, 0, "0", "zero").await?;
+        sim.kill(others[0]);
+        prune(&sim, 0).await?;
+        publish(&sim, 0, "1", "one").await?;
+        publish(&sim, 0, "2", "two").await?;
+        holders.iter().try_for_each(|&host| fs::remove_file(&files_with(&sim, host, "two")[0]))?;
+
+        assert!(prune(&sim, 0).await?.is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_silent_node_keeps_the_versions_that_it_may_have_opened_and_no_others() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (_, others) = publish(&sim, 0, "1", "one").await?;
+        let first = sim.client(others[0]).weights(MODEL, "1").await?;
+        publish(&sim, 0, "2", "one").await?;
+        sim.pause(others[0]);
+        assert!(prune(&sim, 0).await?.is_empty());
+        publish(&sim, 0, "3", "one").await?;
+        publish(&sim, 0, "4", "one").await?;
+        assert_eq!(prune(&sim, 0).await?, ["3"]);
+
+        sim.resume(others[0]);
+        drop(first);
+        let _second = sim.client(others[0]).with_timeout(TIMEOUT).weights(MODEL, "4").await?;
+        sim.rest(3).await;
+        sim.pause(others[0]);
+        publish(&sim, 0, "5", "one").await?;
+        assert!(prune(&sim, 0).await?.is_empty());
+
+        sim.resume(others[0]);
+        sim.rest(3).await;
+        assert_eq!(prune(&sim, 0).await?, ["1", "2"]);
+        Ok(())
+    });
+}
+
+/// The time is virtual.
+#[test]
+fn all_steps_share_the_timeout() {
+    story(async || {
+        let (sim, timeout) = (Sim::start(Shape::in_memory(2)).await, Duration::from_millis(2500));
+        for version in 0..8 {
+            publish(&sim, 0, &version.to_string(), "bytes").await?;
+        }
+        sim.delay_etcd(0, Duration::from_millis(300));
+        let began = Instant::now();
+
+        let outcome = sim.client(0).with_timeout(timeout).prune(MODEL, 1.try_into()?).await;
+
+        assert!(outcome.is_err() && began.elapsed() < timeout + Duration::from_millis(100));
+        Ok(())
+    });
+}

@@ -1,0 +1,60 @@
+//! A restored catalog knows neither all files nor all hosts.
+
+use tensorkeel_catalog::Backup;
+use tensorkeel_client::Name;
+
+use super::*;
+
+async fn restore(sim: &Sim, backup: &Backup, hosts: &[usize]) -> Result<()> {
+    sim.running().into_iter().for_each(|host| sim.kill(host));
+    sim.catalog().restore(backup, 2, 0).await?;
+    hosts.iter().for_each(|&host| sim.restart(host));
+    sim.ready().await
+}
+
+#[test]
+fn a_version_is_not_lost_while_hosts_that_joined_after_the_backup_are_away() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        publish(&sim, 0, "1", "bytes").await?;
+        let backup = sim.catalog().back_up().await?;
+        let late = [sim.add_host().await?, sim.add_host().await?];
+        for host in 0..2 {
+            sim.drain(host).await?;
+        }
+        // What etcd knew of them is lost.
+        sim.running().into_iter().for_each(|host| sim.kill(host));
+        for host in late {
+            sim.forget(host).await?;
+        }
+
+        restore(&sim, &backup, &[0, 1]).await?;
+
+        assert!(lost(&sim, 0).await?.is_empty());
+        assert!(matches!(load(&sim, 0, "1").await, Err(Error::Unavailable(_))));
+        for host in late {
+            assert!(sim.catalog().forget_absent(&Name::new(&sim.name(host))?).await?);
+        }
+        sim.restart(0);
+        sim.ready().await?;
+        assert_eq!(lost(&sim, 0).await?, ["1"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn files_without_a_record_are_repaired() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--repair-after=8s")).await;
+        let older = sim.catalog().back_up().await?;
+        let (holders, _) = publish(&sim, 0, "1", "bytes").await?;
+        restore(&sim, &older, &[0, 1, 2, 3]).await?;
+        sim.rest(30).await;
+        assert_eq!(hosts_with(&sim, "bytes"), holders);
+
+        wipe(&sim, &holders[..1]).await?;
+        until_on_hosts(&sim, "bytes", 2).await?;
+        sim.lose_power(holders[1]);
+        until_on_hosts(&sim, "bytes", 2).await
+    });
+}
