@@ -8,7 +8,7 @@
 //! the declaration, so it does not matter when this node hears of that, or what restores have come between.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -109,14 +109,15 @@ impl Declared {
     }
 }
 
-/// Declares `selection` in place of any other of the same version, and says how far it has loaded.
+/// Declares `selection` beside the shards that are declared of its version, and says how far all of them have loaded.
 pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection, at: Moment) -> Result<LoadProgress> {
     let (declared, key) = (&weights.declared, key(&selection));
+    let mut entries = declared.lock().await?;
+    let selection = with_declared(&entries, selection);
     let progress_in = |entries: &Entries| match entries.get(&key) {
         Some((declared, Some(opening))) if declared.selection == selection => Some(opening.load.progress()),
         _ => None,
     };
-    let mut entries = declared.lock().await?;
     if let Some(progress) = progress_in(&entries) {
         declared.renew(&mut entries, &key, at).await?;
         declared.overtake(&key, None);
@@ -130,9 +131,10 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection, at: Mom
     let opening = weights.open(&selection, Instant::now() + OPEN_TIME).await?;
 
     let mut entries = declared.lock().await?;
-    let is_overtaken = Rc::weak_count(&request) == 0;
+    let is_overtaken =
+        Rc::weak_count(&request) == 0 || with_declared(&entries, selection.clone()) != selection;
     if is_overtaken {
-        let overtaken = || Error::Unavailable("a later request for this version has taken its place".into());
+        let overtaken = || Error::Unavailable("another request for this version has overtaken it".into());
         let progress = progress_in(&entries).ok_or_else(overtaken)?;
         return declared.renew(&mut entries, &key, at).await.map(|()| progress);
     }
@@ -238,6 +240,13 @@ async fn withdraw_deleted(weights: &Weights) -> bool {
         is_settled &= withdraw(key).await.is_ok();
     }
     is_settled
+}
+
+fn with_declared(entries: &Entries, selection: Selection) -> Selection {
+    let declared =
+        entries.get(&key(&selection)).map_or(Some(Vec::new()), |(it, _)| it.selection.shards.clone());
+    let all = declared.zip(selection.shards).map(|(old, new)| BTreeSet::from_iter([old, new].concat()));
+    Selection { shards: all.map(Vec::from_iter), ..selection }
 }
 
 fn key(selection: &Selection) -> Key {

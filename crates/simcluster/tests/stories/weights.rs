@@ -156,3 +156,19 @@ fn after_restores_a_version_is_lost_only_once_the_hosts_that_are_not_back_are_fo
         until_it_loads(&sim, others[0]).await
     });
 }
+
+#[test]
+fn a_rollout_of_some_shards_adds_to_an_earlier_one() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        let (client, nodes) = (sim.client(0), [Name::new(&sim.name(1))?]);
+        let shards = ["a", "bb", "cccc"].map(|name| (name.into(), name.into()));
+        client.publish("model", "1", Source::Buffers(shards.into())).await?;
+
+        for (shards, total_bytes) in [(Some(["a"]), 1), (Some(["bb"]), 3), (None, 7), (Some(["a"]), 7)] {
+            let rollout = client.declare("model", "1", shards.as_ref().map(|it| &it[..]), &nodes).await?;
+            assert_eq!(rollout.replicas[0].1.clone()?.total_bytes, total_bytes);
+        }
+        Ok(())
+    });
+}
