@@ -197,6 +197,14 @@ impl LastCopies {
             Some((&shipment.upload, shipment.placement_groups.iter().find(|it| it.id == id)?))
         });
         let Some((upload, record)) = recorded else { return self.saves.order_unrecorded(id) };
+        let record = &self.saves.in_own_form(record);
+        // A restored record may not know the form in which the shards are here.
+        let known = BTreeSet::from_iter(record.files().chain([upload.manifest]));
+        if !known.iter().all(|blob| disk.has(blob))
+            && !disk.blobs_of(id).iter().all(|blob| known.contains(blob))
+        {
+            return self.saves.order_unrecorded(id);
+        }
         // A part that is not listed was still arriving, and has earned no receipt.
         let is_listed = record.holders.iter().any(|holder| holder.key == me.key);
         let has = |blob| disk.has(&blob);
@@ -278,7 +286,11 @@ impl LastCopies {
             }
             let other = (self.saves.members)().into_iter().find(|member| member.id == receiver);
             let Some(holders) = other.zip(self.saves.me()).map(<[_; 2]>::from) else { break };
-            let swap = models.catalog.swap_placement_group(&upload, record, &holders);
+            let contents = self.saves.in_own_form(record);
+            if !contents.files().all(|blob| order.blobs.contains(&blob)) {
+                break;
+            }
+            let swap = models.catalog.replace_placement_group(&upload, record, &contents, &holders);
             if swap.await.map_err(super::models::failed)? {
                 info!(%upload.model, %upload.version, holder = %holders[0].name, "handed over a placement group");
                 break;

@@ -249,7 +249,8 @@ impl Saves {
         // A disk that hangs can neither give nor delete anything, and its drain must end.
         let is_written_off = || disk.is_hung() && hosts.counted(placement_group).len() == hosts.copies();
         placement_group.holders.iter().any(|id| id.key == me)
-            || (placement_group.files().any(|blob| disk.has(&blob)) && !is_written_off())
+            || (placement_group.files().chain(placement_group.shards()).any(|blob| disk.has(&blob))
+                && !is_written_off())
     }
 
     fn me(&self) -> Option<Member> {
@@ -265,6 +266,15 @@ impl Saves {
         let (members, mut seen) = ((self.members)(), BTreeSet::new());
         let present = |key| members.iter().map(|member| member.id).find(|id| id.key == key);
         nodes.into_iter().filter(|&key| seen.insert(key)).filter_map(present).collect()
+    }
+
+    /// `placement_group` in a form that this node can give. A restored record may have deltas of shards that are whole here.
+    fn in_own_form(&self, placement_group: &PlacementGroup) -> PlacementGroup {
+        let has = |blob| self.disk().has(&blob);
+        match !placement_group.files().all(has) && placement_group.shards().all(has) {
+            true => placement_group.without_deltas(),
+            false => placement_group.clone(),
+        }
     }
 
     /// An order to hold `placement_group`, with the `likely` nodes and then its listed holders as sources.

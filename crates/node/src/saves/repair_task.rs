@@ -26,10 +26,10 @@ pub(super) async fn settle(
     is_suspect: bool,
     receipts: &mut Vec<NodeId>,
 ) -> Result<(), Setback> {
-    let me = saves.replica_writer.me;
+    let (me, contents) = (saves.replica_writer.me, saves.in_own_form(placement_group));
     let order = saves.order(
         upload,
-        placement_group,
+        &contents,
         [me.key].into_iter().chain(holders.iter().map(|member| member.id.key)),
     );
     // Files that are here only under other versions are linked first, since those may be deleted during the copy.
@@ -40,6 +40,7 @@ pub(super) async fn settle(
     let leaving = holders.iter().all(|holder| holder.id != me);
     // After a restart the holders stay the same and no copy is given up, so the other's earlier receipt stands.
     let is_renewal = !leaving
+        && contents == *placement_group
         && placement_group.holders.iter().all(|id| holders.iter().any(|holder| holder.id.key == id.key));
     let has_vouched = |id| is_renewal && placement_group.holders.contains(&id) && !(id == me && is_suspect);
     let mut lacking = Ok(());
@@ -68,7 +69,9 @@ pub(super) async fn settle(
     // The lock is taken before the transaction and kept until the files are gone. The transaction voids every
     // receipt that this node gave before, and it can give none in between, so no record can come to rely on them.
     let lock = if leaving { Some(lock_to_give_up(saves, &order, holders).await?) } else { None };
-    if saves.models.catalog.swap_placement_group(upload, placement_group, holders).await != Ok(true) {
+    if saves.models.catalog.replace_placement_group(upload, placement_group, &contents, holders).await
+        != Ok(true)
+    {
         return Err(Setback::NotRecorded);
     }
     let names: Vec<_> = holders.iter().map(|holder| &holder.name).collect();

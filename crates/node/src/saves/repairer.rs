@@ -331,7 +331,12 @@ impl Repairer {
         while let Some(shipment) = reads.try_next().await? {
             for placement_group in shipment.into_iter().flat_map(|it| it.placement_groups) {
                 let id = placement_group.id;
-                if !held.contains(&id) && placement_group.files().any(|blob| blobs.contains(&blob)) {
+                if !held.contains(&id)
+                    && placement_group
+                        .files()
+                        .chain(placement_group.shards())
+                        .any(|blob| blobs.contains(&blob))
+                {
                     // Verifying it links the files into its own directory.
                     disk.expect(id);
                     self.doubted.insert(id);

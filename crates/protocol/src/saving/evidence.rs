@@ -107,19 +107,28 @@ impl Evidence {
 
     /// What to ask about the placement group `id`.
     pub fn question(&self, id: PlacementGroupId) -> Question {
-        let files = self.files(id).into_iter().map(|(_, blob)| blob).collect();
+        // A restored record may have a delta of a shard that has since been saved whole.
+        let whole = self.placement_groups[&id].deltas.iter().map(Delta::shard);
+        let files = self.files(id).into_iter().map(|(_, blob)| blob).chain(whole).collect();
         Question { shards: self.forms(id).iter().map(Delta::shard).collect(), ..Question::new(id, files) }
     }
 
     /// Takes in the answer of `node` to that question.
     pub fn hear(&mut self, id: PlacementGroupId, node: NodeId, holding: &Holding) {
-        let mut readable = BTreeSet::new();
+        let answers = self.question(id).files.into_iter().zip(&holding.files);
+        let readable =
+            BTreeSet::from_iter(answers.filter(|(_, it)| **it >= Presence::Elsewhere).map(|it| it.0));
+        let has_other_form = self.placement_groups[&id].shards().all(|blob| readable.contains(&blob));
         for (file, &presence) in self.files(id).into_iter().zip(&holding.files) {
-            readable.extend((presence >= Presence::Elsewhere).then_some(file.1));
             self.raise(file, presence, Some(node));
         }
         for (form, &is_loaded) in self.forms(id).iter().zip(&holding.loaded) {
-            if is_loaded || form.files().all(|blob| readable.contains(&blob)) {
+            let is_whole = readable.contains(&form.shard());
+            for blob in form.files().filter(|_| is_whole) {
+                let presence = if has_other_form { Presence::Elsewhere } else { Presence::Unknown };
+                self.raise((Some(id), blob), presence, Some(node));
+            }
+            if is_loaded || is_whole || form.files().all(|blob| readable.contains(&blob)) {
                 let sources = self.sources.entry(form.shard()).or_default();
                 sources.extend((sources.len() < MAX_SOURCES && !sources.contains(&node)).then_some(node));
             }

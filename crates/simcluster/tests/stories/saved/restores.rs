@@ -1,9 +1,10 @@
 //! A restored catalog knows neither all files nor all hosts.
 
 use tensorkeel_catalog::Backup;
-use tensorkeel_client::Name;
+use tensorkeel_client::{Name, PublishOptions};
 
 use super::*;
+use crate::deltas;
 
 async fn restore(sim: &Sim, backup: &Backup, hosts: &[usize]) -> Result<()> {
     sim.running().into_iter().for_each(|host| sim.kill(host));
@@ -57,4 +58,36 @@ fn files_without_a_record_are_repaired() {
         sim.lose_power(holders[1]);
         until_on_hosts(&sim, "bytes", 2).await
     });
+}
+
+#[test]
+fn a_version_that_is_recorded_as_a_delta_is_repaired_from_its_whole_shards() {
+    async fn with(was_deleted: bool) -> Result<()> {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        sim.client(0).publish(MODEL, "0", deltas::source(&["a"], 0)).await?;
+        let options = PublishOptions { writer: None, base: Some("0".into()) };
+        sim.client(0).publish_as(options, MODEL, "1", deltas::source(&["a"], 1), |_| {}).await?;
+        sim.client(0).delete_version(MODEL, "0").await?;
+        let backup = sim.catalog().back_up().await?;
+        if was_deleted {
+            sim.client(0).delete_version(MODEL, "1").await?;
+        }
+        let late = [sim.add_host().await?, sim.add_host().await?];
+        sim.ready().await?;
+        for host in 0..2 {
+            sim.kill(host);
+            fs::remove_dir_all(root(&sim, host))?;
+        }
+        sim.client(late[0]).with_timeout(TIMEOUT).publish(MODEL, "1", deltas::source(&["a"], 1)).await?;
+
+        restore(&sim, &backup, &[0, 1, 2, 3]).await?;
+
+        for host in late {
+            sim.drain(host).await?;
+            sim.terminate(host).await?;
+        }
+        deltas::assert_step(&sim.client(0).with_timeout(TIMEOUT).weights(MODEL, "1").await?, 1).await
+    }
+    story(async || with(false).await);
+    story(async || with(true).await);
 }
