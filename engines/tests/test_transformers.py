@@ -135,6 +135,15 @@ def test_with_drives_a_checkpoint_is_only_its_sessions_state():
             sessions.layer.close()
 
 
+def test_a_session_that_resumes_from_anothers_checkpoint_gets_its_own(cluster, hybrids):
+    tokens = prompt("twins", 200)
+    for name in ("first", "second"):
+        take_turn(hybrids[0], tokens[:100], name)
+
+    cache = cluster.connect(2).cache(hybrids[0].namespace)
+    assert [block.key for block in cache.read("second")] == [block.key for block in cache.read("first")]
+
+
 def test_a_free_removes_the_checkpoints_of_its_session(cluster, hybrids):
     tokens, cache = prompt("freed", 100), cluster.connect(2).cache(hybrids[0].namespace)
     turn = hybrids[0].restore("chat", tokens)

@@ -23,6 +23,7 @@ from transformers import (
     SmolVLMConfig,
     SmolVLMForConditionalGeneration,
 )
+from transformers.models.llama import modeling_llama
 
 torch.set_num_threads(1)
 
@@ -544,13 +545,28 @@ def with_another_forward(model):
     return patch.object(mlp, "forward", wraps(forward)(lambda states: -forward(states)))
 
 
+def with_a_patched_class(model):
+    return patch.object(modeling_llama.LlamaMLP, "forward", lambda self, states: states)
+
+
+def with_a_patched_function(model):
+    return patch.object(modeling_llama, "rotate_half", lambda states: states)
+
+
+def with_another_scale(model):
+    return patch.object(model.model.layers[0].self_attn, "scaling", 1.0)
+
+
 def with_another_layer(model):
     return patch.dict(model.model.layers[0].mlp._modules, act_fn=torch.nn.Tanh())
 
 
 @pytest.mark.parametrize(
     "changed",
-    [trained, with_one_row_written, steered, steered_from_outside, with_another_forward, with_another_layer],
+    [
+        *(trained, with_one_row_written, steered, steered_from_outside, with_another_forward),
+        *(with_a_patched_class, with_a_patched_function, with_another_scale, with_another_layer),
+    ],
 )
 def test_a_model_shares_only_while_it_is_as_its_namespace_says(hosts, changed, caplog):
     here, there = hosts(model := small("llama"))

@@ -228,7 +228,8 @@ class Turn:
         """A window moves on and a state changes in place, so they are copied while they are at a boundary."""
         model = self._sessions.model
         if not len(new := tokens[self.cached_tokens : len(self._keys) * self._sessions.block_tokens]):
-            return []
+            # What was restored may be the state of another session, and end with that.
+            return self._copy_checkpoint() if self._keys and self._context.session else []
         with torch.no_grad():
             new_ids = torch.as_tensor(new, device=model.device).unsqueeze(0)
             # As `generate` does, since some models count from 0 whatever their cache holds.
@@ -236,6 +237,9 @@ class Turn:
             model.base_model(
                 input_ids=new_ids, position_ids=positions, past_key_values=self.cache, use_cache=True
             )
+        return self._copy_checkpoint()
+
+    def _copy_checkpoint(self) -> list[Any]:
         return [_as_bytes(tensor).clone().numpy() for tensor in _checkpoint_of(self.cache)]
 
     def _save_checkpoint(self) -> bool:

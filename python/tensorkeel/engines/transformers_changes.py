@@ -2,6 +2,8 @@
 
 import inspect
 import logging
+import re
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import suppress
@@ -10,6 +12,7 @@ from typing import Any
 
 import torch
 from torch.nn.modules import module as all_modules
+from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS, PreTrainedModel
 
 from tensorkeel.engines import identity
 from tensorkeel.engines.fingerprints import Watch, digest_of, hash_of
@@ -17,6 +20,7 @@ from tensorkeel.engines.fingerprints import Watch, digest_of, hash_of
 # Their hooks and layers place, record or compile, or do what the parameters and the configuration tell.
 _LIBRARIES = frozenset({"accelerate", "peft", "tensorkeel", "torch", "transformers"})
 _FOLDERS_CODE = "transformers_modules"
+_INCIDENTAL = re.compile(r"^_|cached|_token_id$")
 _LOOKING = threading.Lock()
 
 logger = logging.getLogger("tensorkeel")
@@ -33,6 +37,7 @@ class Changes:
         self._watch = Watch(model, ignored=self._ignored)
         self._digest, self._modules = self._digest_now(), modules_of(model)
         self._has_same_tensors = self._has_same_modules = True
+        self._patch: str | None = None
         self._reported: str | None = None
 
     def look(self, *, thorough: bool = False) -> None:
@@ -42,10 +47,11 @@ class Changes:
                 self.count += 1
                 self._has_same_tensors = self._digest is not None and self._digest_now() == self._digest
             self._has_same_modules = modules_of(self._model) == self._modules
+            self._patch = next(_patches(self._model), None)
 
     def doubt(self) -> str | None:
         """What the model has that no namespace names. Each new answer is logged."""
-        found = next(_foreign_hooks(self._model), None)
+        found = next(_foreign_hooks(self._model), self._patch)
         if not (self._has_same_tensors and self._has_same_modules):
             found = "other weights or layers than when its Sessions was made"
         if found and found != self._reported:
@@ -58,7 +64,7 @@ class Changes:
 
 
 def modules_of(model: Any) -> str:
-    """The identity of each layer's class. For the caller's own, it covers the code and the attributes too."""
+    """The identity of each layer's class and numbers. For the caller's own, also of its code and tensors."""
     found: list[object] = []
     for one in model.modules():
         kind: Any = type(one)
@@ -68,6 +74,9 @@ def modules_of(model: Any) -> str:
             found.append([kind.__module__, kind.__qualname__, _source(kind), _attributes(one)])
         elif "_orig_mod" not in one._modules:  # `torch.compile` adds that.
             found.append(kind.__name__)
+        found += _numbers(one)
+        if isinstance(one, PreTrainedModel):
+            found += _numbers(one.config)
     return identity.digest(found)
 
 
@@ -76,6 +85,11 @@ def _source(code: Any) -> str:
     with suppress(OSError, TypeError):
         return identity.digest(inspect.getsource(code))
     return ""
+
+
+def _numbers(owner: Any) -> list[tuple[str, float]]:
+    items = vars(owner).items()
+    return sorted(item for item in items if type(item[1]) in (int, float) and not _INCIDENTAL.search(item[0]))
 
 
 def _attributes(module: Any) -> dict[str, object]:
@@ -97,6 +111,24 @@ def _foreign_hooks(model: Any) -> Iterator[str]:
         hooks = [*one._forward_pre_hooks.values(), *one._forward_hooks.values(), vars(one).get("forward")]
         if one is not head and not all(_is_known(hook, one) for hook in hooks):
             yield f"a hook or a replaced forward on {name or 'the model'}"
+
+
+def _patches(model: Any) -> Iterator[str]:
+    """Code of the libraries that this model runs, and that the process has replaced."""
+    kinds = {type(one) for one in model.modules() if _package(type(one).__module__) in _LIBRARIES}
+    code = {f"{kind.__name__}.forward": kind.forward for kind in kinds}
+    for name in {kind.__module__ for kind in kinds if kind.__module__.startswith("transformers.models.")}:
+        code |= {f"{name}.{it}": getattr(sys.modules[name], it, None) for it in _functions_of(name)}
+    attention = model.config.get_text_config(decoder=True)._attn_implementation
+    code[f"attention {attention!r}"] = ALL_ATTENTION_FUNCTIONS.get(attention)
+    return (f"other code for {name}" for name, it in sorted(code.items()) if not _is_known(it))
+
+
+@cache
+def _functions_of(module: str) -> list[str]:
+    with suppress(OSError):
+        return re.findall(r"(?m)^def (\w+)", inspect.getsource(sys.modules[module]))
+    return []
 
 
 def _is_known(code: Any, module: Any = None) -> bool:
