@@ -35,6 +35,6 @@ mod traffic;
 pub use contents::{NAMESPACE, block, blocks, key};
 pub use shape::Shape;
 pub use sim::Sim;
-pub use story::{run, story};
+pub use story::{run, story, story_with_seeds};
 pub use tensorkeel_simkernel::{DriveFault, LinkFault, Run};
 pub use traffic::{Count, Work};

@@ -18,9 +18,14 @@ pub(crate) static LOG_FILTER: OnceLock<String> = OnceLock::new();
 ///
 /// `SIM_SEED` picks one seed and prints its whole log, `SIM_SEEDS` tries that many, and `SIM_LOG` is the nodes' filter.
 pub fn story<F: AsyncFn() -> Result<()> + Copy>(story: F) {
+    story_with_seeds(SEEDS, story);
+}
+
+/// The same with the first so many seeds.
+pub fn story_with_seeds<F: AsyncFn() -> Result<()> + Copy>(seeds: u64, story: F) {
     let number = |name| env::var(name).ok().map(|text| text.parse::<u64>().expect("it is a number"));
     let chosen = number("SIM_SEED");
-    for seed in chosen.map_or(0..number("SIM_SEEDS").unwrap_or(SEEDS), |seed| seed..seed + 1) {
+    for seed in chosen.map_or(0..number("SIM_SEEDS").unwrap_or(seeds), |seed| seed..seed + 1) {
         let run = run(story, seed).expect("a run can be started");
         let lines: Vec<_> = run.log.lines().collect();
         let shown = if chosen.is_some() { lines.len() } else { LAST_LINES };

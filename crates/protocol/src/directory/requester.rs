@@ -51,7 +51,8 @@ pub enum Doubt {
 struct Request {
     slot: Slot,
     command: Command,
-    submitted: Time,
+    /// When it was submitted, or when its shard last ended a stall by answering another request.
+    waits_since: Time,
     /// When it was last sent, unless that copy is known to have come to nothing.
     in_flight_since: Option<Time>,
     /// It is not repeated before this, unless its shard changes hands.
@@ -89,7 +90,7 @@ impl Requester {
         let request = Request {
             slot,
             command,
-            submitted: now,
+            waits_since: now,
             in_flight_since: None,
             held_until: now,
             ever_sent: false,
@@ -123,7 +124,7 @@ impl Requester {
     /// For how long the shard of `slot` has kept this node waiting.
     pub(super) fn stalled_for(&self, now: Time, topology: &Topology, slot: Slot) -> Duration {
         let oldest = topology.shard_at(slot).and_then(|config| self.open_in(config).min());
-        oldest.map_or(Duration::ZERO, |id| now.since(self.open[&id].submitted))
+        oldest.map_or(Duration::ZERO, |id| now.since(self.open[&id].waits_since))
     }
 
     pub(super) fn replied(
@@ -147,7 +148,12 @@ impl Requester {
         }
         let Some(request) = self.close(id) else { return };
         request.in_flight_since.into_iter().for_each(|sent| self.patience.note(now, now.since(sent)));
-        newest.into_iter().for_each(|config| _ = self.stalls.remove(&config.shard));
+        if let Some(config) = newest.filter(|config| self.stalls.remove(&config.shard).is_some()) {
+            // The shard is back. Earlier requests were lost on the way, and must not make it count as down.
+            for earlier in Vec::from_iter(self.open_in(config).filter(|open| *open < id)) {
+                self.open.entry(earlier).and_modify(|request| request.waits_since = now);
+            }
+        }
         out.act(Action::Answer(id, reply));
         // The successor's notices may have overtaken this reply, and found no copy to apply to.
         if let Some(config) = topology.shard_at(request.slot).filter(|config| config.token != token) {
@@ -158,7 +164,7 @@ impl Requester {
     /// An owner refuses when its log is full or its backups are late, so each repeat waits longer than the last.
     pub(super) fn refused(&mut self, now: Time, id: RequestId) {
         if let Some(request) = self.open.get_mut(&id) {
-            request.held_until = now + (now.since(request.submitted) / 2).min(self.patience.term());
+            request.held_until = now + (now.since(request.waits_since) / 2).min(self.patience.term());
             request.in_flight_since = None;
             request.ever_sent &= Safeguard::DoubtAfterRefusal.is_on();
         }
@@ -194,7 +200,7 @@ impl Requester {
                 let (.., due) = troubled.entry(config.shard).or_insert((
                     config,
                     request.slot,
-                    request.submitted,
+                    request.waits_since,
                     Vec::new(),
                 ));
                 due.extend((silence >= term * RESEND_TERMS && now >= request.held_until).then_some(id));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tensorkeel_client::{Blocks, Cache, Error, Key};
 use tensorkeel_core::{KeyId, NodeKey};
-use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story, story_with_seeds};
 use tokio::time::Instant;
 
 /// The hosts that own the session's shard and its chain's. No shard changes hands while etcd is paused.
@@ -217,11 +217,9 @@ async fn free_without_a_link(is_asked: bool) -> Result<()> {
 
     if is_asked {
         sim.eventually(async || Ok(sim.cache(0).home(&name).await?)).await?;
-        // A shard counts as down until this host's oldest request to it has been sent again.
-        let view = sim.cache(0).resolve(&keys(&numbers)).await?;
-        assert!(view.is_empty() || view.stale());
+        assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
         let streamed = sim.cache(0).stream(keys(&numbers), None)?.next().await?;
-        assert!(streamed.is_none_or(|view| view.is_empty() || view.stale()));
+        assert!(streamed.is_none_or(|view| view.is_empty()));
     }
     sim.rest(15).await;
     assert_eq!(sim.client(0).status().await?.used_bytes, 0);
@@ -230,7 +228,7 @@ async fn free_without_a_link(is_asked: bool) -> Result<()> {
 
 #[test]
 fn blocks_without_a_link_that_are_bound_are_not_served_after_the_free_and_go_by_themselves() {
-    story(async || free_without_a_link(true).await);
+    story_with_seeds(10, async || free_without_a_link(true).await);
     story(async || free_without_a_link(false).await);
 }
 
