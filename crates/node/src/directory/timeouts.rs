@@ -72,7 +72,7 @@ impl Directory {
     }
 
     /// Whether the shard of `slot` can be neither sealed nor begun anew until a host returns.
-    fn is_stranded(&self, slot: Slot) -> bool {
+    pub(crate) fn is_stranded(&self, slot: Slot) -> bool {
         let machine = self.machine();
         let Some(config) = machine.topology().shard_at(slot) else { return false };
         let is_dead = |node| machine.topology().is_proved_dead(node);

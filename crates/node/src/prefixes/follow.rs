@@ -14,14 +14,14 @@ use tensorkeel_core::engine::Query;
 use tensorkeel_core::{ChunkId, ChunkRef, Error, Key, KeyHash, KeyId, SessionId, Version};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::Place;
-use tokio::time::Instant;
+use tokio::time::sleep;
 
 use super::search::Search;
 use crate::sessions::Fetching;
 use crate::store::{Arrival, FetchError};
 
-/// Long enough for a shard to change hands.
-const LIST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A chain's shard has so long to list it, before its group is asked for signs of life.
+const LATE_LIST: Duration = Duration::from_secs(1);
 /// Where chains are short, each round looks up four times as many keys as the last, up to this many.
 const MAX_WINDOW: usize = 256;
 /// Later keys are looked up only if fewer than this many have been found for each that is absent.
@@ -77,14 +77,11 @@ impl Search<'_> {
         let (start, leads) = (self.len, self.leads().await);
         self.followed.has_counted |= !self.will_fetch && !leads.is_empty();
         let chain = |head| SessionId::chain(&self.query.namespace, head);
-        let answers = |chain: &SessionId| !self.prefixes.directory.is_down(chain.slot());
         let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));
         let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
-        let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
         let list = async |chain: &SessionId| {
             // If the shard does not answer, an earlier copy here may still do.
-            let is_known = answers(chain)
-                && matches!(self.prefixes.sessions.list(chain, deadline).await, Ok(_) | Err(Error::Miss(_)));
+            let is_known = self.list(chain).await;
             // At once, since it may be cleared away while another chain is being listed.
             let copied = chain.as_chain().filter(|_| self.prefixes.sessions.lists(chain, |_| true));
             self.prefixes.relink(chain).await;
@@ -167,12 +164,26 @@ impl Search<'_> {
         !self.is_shed
     }
 
+    /// Brings the copy of `chain` up to date. Returns whether its shard has answered.
+    async fn list(&self, chain: &SessionId) -> bool {
+        let (prefixes, head) = (self.prefixes, chain.as_chain().expect("it is a chain"));
+        let down = async {
+            if !prefixes.directory.is_down(chain.slot()) {
+                sleep(LATE_LIST).await;
+            }
+            Box::pin(prefixes.until_down(&chain.namespace, head)).await;
+        };
+        tokio::select! {
+            biased;
+            () = down => false,
+            listed = prefixes.sessions.list(chain, self.deadline) => matches!(listed, Ok(_) | Err(Error::Miss(_))),
+        }
+    }
+
     async fn list_again_if_cleared(&mut self, head: KeyId) {
         let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
         let is_gone = || !prefixes.sessions.lists(&chain, |_| true);
-        if self.followed.copied.contains(&head) && is_gone() && !prefixes.directory.is_down(chain.slot()) {
-            let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
-            drop(Box::pin(prefixes.sessions.list(&chain, deadline)).await);
+        if self.followed.copied.contains(&head) && is_gone() && Box::pin(self.list(&chain)).await {
             Box::pin(prefixes.relink(&chain)).await;
             if is_gone() {
                 self.followed.copied.remove(&head);

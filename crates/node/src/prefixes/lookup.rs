@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, SessionId};
 use tensorkeel_protocol::state::{Command, SessionOp};
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Prefixes;
 use super::message::{Answer, Listing, Question};
@@ -25,7 +25,9 @@ const READ_LIFETIME: Duration = Duration::from_secs(5);
 const INSISTENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often that lookup sees whether the shard is down, while it waits for the read.
 const DOWN_POLL: Duration = Duration::from_millis(20);
-/// How many handovers in a row are waited for.
+/// How long a shard may keep this node waiting although all of its group answer, as in a handover on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How many handovers in a row are waited for, by a lookup that does not insist.
 const MAX_HANDOVERS: usize = 3;
 
 /// One lookup under way.
@@ -67,23 +69,57 @@ impl Prefixes {
         key: KeyId,
         deadline: Instant,
     ) -> Result<Listing> {
-        let is_down = || self.directory.is_down(key.slot());
         let attempts = async {
-            for _ in 0..MAX_HANDOVERS {
-                let mut read = (!is_down()).then(|| self.follow_shard(namespace, key))?;
-                while timeout(DOWN_POLL, &mut read).await.is_err() {
-                    (!is_down()).then_some(())?;
-                }
+            loop {
+                self.follow_shard(namespace, key).await.ok()?.ok()?;
                 let mut lookup = Lookup { prefixes: self, namespace, keys: &[key], listings: vec![None] };
                 lookup.ask(0, [0], INSISTENT_TIMEOUT).await;
                 if let Some(listing) = lookup.listings.remove(0).filter(|it| it.is_current) {
                     return Some(listing);
                 }
+                sleep(DOWN_POLL).await;
             }
-            None
         };
-        let listing = timeout_at(deadline, attempts).await.ok().flatten();
+        let listing = tokio::select! {
+            biased;
+            () = self.until_down(namespace, key) => None,
+            listing = timeout_at(deadline.min(Instant::now() + READ_LIFETIME), attempts) => listing.ok().flatten(),
+        };
         listing.ok_or_else(|| Error::Unavailable(self.directory.trouble_at(key.slot())))
+    }
+
+    /// Returns once the shard of `key` is not worth waiting for.
+    ///
+    /// A silent second does not show that, unless a member of its group is silent too. It may only be changing hands.
+    pub(super) async fn until_down(&self, namespace: &Namespace, key: KeyId) {
+        let (directory, slot) = (&self.directory, key.slot());
+        let is_overdue = || directory.machine().stalled_for(self.sessions.now(), slot) >= PATIENCE;
+        let overdue = async {
+            while !directory.is_stranded(slot) && !is_overdue() {
+                sleep(DOWN_POLL).await;
+            }
+        };
+        let ping = |member| {
+            self.peers.ask(member, Question::LookUp(namespace.clone(), Vec::new()), INSISTENT_TIMEOUT)
+        };
+        let group = || {
+            let machine = directory.machine();
+            // One that stops goes as soon as etcd has its successor, of which this node may hear later.
+            let stays = |it: &NodeId| machine.topology().member(it.key).is_none_or(|it| !it.stopping);
+            Vec::from_iter(
+                machine.topology().shard_at(slot).into_iter().flat_map(|it| it.members()).filter(stays),
+            )
+        };
+        let silent = async {
+            while try_join_all(group().into_iter().map(ping)).await.is_ok() || !directory.is_down(slot) {
+                sleep(TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = overdue => {}
+            () = silent => {}
+        }
     }
 
     /// A logged read follows its shard to the next owner, and this node then knows who that is.

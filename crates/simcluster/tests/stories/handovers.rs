@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use tensorkeel_simcluster::{Shape, Sim, story};
+use tensorkeel_simcluster::{Shape, Sim, blocks, key, story};
 use tokio::time::{Instant, sleep};
 
 /// One such call fits into the second after which a turn falls back, and two do not.
@@ -34,5 +34,28 @@ fn no_turn_falls_back_while_a_host_stops_and_etcd_is_slow() {
 
         println!("the slowest turn took {:?}", slowest.iter().max());
         Ok(())
+    });
+}
+
+#[test]
+fn no_key_is_unknown_while_a_host_stops_and_its_handovers_take_over_a_second() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        for agent in 0..40 {
+            sim.cache(1).put(blocks(100 * agent..100 * agent + 2)).await?;
+        }
+        sim.rest(5).await;
+        (1..5).for_each(|host| sim.delay_etcd(host, 3 * ETCD_DELAY));
+
+        let find = async |agent: u64| {
+            for _ in 0..50 {
+                let keys = [0, 1, 2].map(|place| key(100 * agent + place));
+                let found = sim.cache(2 + agent as usize % 3).resolve(&keys).await?;
+                ensure!(found.len() == 2 && !found.shed(), "{found:?}, shed: {}", found.shed());
+                sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(try_join_all((0..40).map(find)), sim.terminate(0)).map(drop)
     });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use tensorkeel_core::{Error, Key, KeyId, Namespace};
-use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story, story_with_seeds};
 use tokio::time::{Instant, sleep};
 
 const MS: Duration = Duration::from_millis(1);
@@ -42,6 +42,26 @@ fn a_key_whose_shard_answers_late_is_found() {
         };
 
         assert_eq!(tokio::join!(cache.resolve(&keys), resume).0?.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_key_behind_a_very_slow_link_is_found() {
+    story_with_seeds(10, async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--lease=10s")).await;
+        let first = number_owned_by(&sim, 2, 0).await?;
+        sim.cache(0).put(blocks(first..first + 4)).await?;
+        sim.rest(2).await;
+
+        // Only an owner has the hints of a put's later keys, and every backup denies them at once.
+        let alone = number_owned_by(&sim, 2, 1000).await?;
+        sim.cache(0).put(blocks(alone - 1..alone + 1)).await?;
+        sim.rest(2).await;
+        sim.harm_links(&[2], &[1], LinkFault::Slow(300 * MS));
+
+        assert_eq!(sim.cache(1).resolve(&keys(first..first + 4)).await?.len(), 4);
+        assert_eq!(sim.cache(1).resolve(&[key(alone)]).await?.len(), 1);
         Ok(())
     });
 }

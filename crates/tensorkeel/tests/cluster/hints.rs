@@ -12,7 +12,6 @@ use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_cluster::{ClusterOptions, Disk};
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{KeyId, NodeKey};
-use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, numbers, options};
 use crate::sharing::{each_is_found_alone, keys, total};
@@ -91,14 +90,8 @@ async fn what_two_hosts_have_just_put_is_found_from_a_third_while_shards_change_
             one.put_after(after(), blocks(new.clone(), 64)),
             other.put_after(after(), blocks(new.clone(), 64))
         )?;
-        // Starved nodes can take over a second for a handover, and keys are then unknown. The story of the same name allows none of that.
-        let resolve = async || third.resolve_exact(&keys(new.clone()), &versions).await;
-        let (mut found, began) = (resolve().await?, Instant::now());
-        while found.shed() && began.elapsed() < Duration::from_secs(30) {
-            sleep(Duration::from_millis(50)).await;
-            found = resolve().await?;
-        }
-        ensure!(found.len() == 2, "{new:?} gave {found:?}, shed: {}", found.shed());
+        let found = third.resolve_exact(&keys(new.clone()), &versions).await?.len();
+        ensure!(found == 2, "{new:?} ended after {found}");
         Ok(())
     })
     .await
