@@ -208,7 +208,8 @@ fn a_writer_whose_group_is_full_turns_to_one_with_room() {
             sim.rest(2).await;
         }
 
-        assert_eq!(holders(&sim).await?.values().sum::<u64>(), 2 * 16);
+        let holders = holders(&sim).await?;
+        assert_eq!(holders.values().sum::<u64>(), 2 * 16, "{holders:?}");
         Ok(())
     });
 }
@@ -405,5 +406,35 @@ fn a_host_that_returns_empty_gets_what_is_lost_before_what_others_have_made_mean
         ensure!(counts.is_sorted(), "the others have given fragments up: {counts:?}");
         let is_whole = async || (count(&[0]).await? == 2 * EACH).then_some(()).context("some are missing");
         sim.eventually(is_whole).await
+    });
+}
+
+#[test]
+fn a_holder_evicts_only_once_no_stand_in_has_room() {
+    story(async || {
+        let shape = Shape { memory_bytes: 12 << 20, disk_bytes: 10 << 20, ..Shape::with_drives(4) };
+        let sim = Sim::start(shape.arg("--cache-stripe=1+1")).await;
+        let append = async |name: &str, numbers: std::ops::Range<u64>| {
+            let session = sim.cache(0).open(name).await?;
+            for number in numbers {
+                session.append(vec![block(number, 1 << 20)]).await?;
+                while sim.client(0).status().await?.disk.queued_bytes > 0 {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            }
+            anyhow::Ok(())
+        };
+
+        // Each drive has room for nine.
+        for number in 0..4 {
+            append(&format!("agent-{number}"), 4 * number..4 * number + 4).await?;
+        }
+
+        assert_eq!(holders(&sim).await?.values().sum::<u64>(), 2 * 16);
+        append("last", 16..22).await?;
+        assert_eq!(sim.client(0).status().await?.disk.unwritten_bytes, 0);
+        sim.kill(0);
+        assert_eq!(sim.cache(1).read("last").await?.len(), 6);
+        Ok(())
     });
 }

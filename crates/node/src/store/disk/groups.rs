@@ -196,17 +196,25 @@ impl Groups {
     pub(super) fn choose(&self, last: Option<Stripe>, is_usable: &dyn Fn(NodeId) -> bool) -> Stripe {
         let (topology, own, mut best) = (self.topology(), stripe_of(self.me.key), None);
         let usual = last.filter(|it| self.has_founder(*it)).into_iter().chain([own]).map(|it| (it, true));
-        let others =
-            ring_from(&topology, own).skip(1).take(NEIGHBOURS).map(|it| (stripe_of(it.id.key), false));
-        for (stripe, is_usual) in usual.chain(others) {
+        let neighbours = || ring_from(&topology, own).skip(1).take(NEIGHBOURS).map(|it| stripe_of(it.id.key));
+        for (stripe, is_usual) in usual.chain(neighbours().map(|it| (it, false))) {
             let group = self.of(stripe);
             // Only a group that is known to be better is worth the change. Asking has its holders pinged.
             let unknown =
                 || group.holders.iter().filter(|it| !matches!(self.standing_of(**it), Some(Standing::Up(_))));
-            if !is_usual && (group.epoch == 0 || unknown().count() > 0) {
+            // A new cluster's groups are recorded only after a moment.
+            let may_be_provisional = matches!(best, Some((Drawback::Evicts, _))) && topology.is_complete();
+            if !is_usual && (group.epoch == 0 && !may_be_provisional || unknown().count() > 0) {
                 continue;
             }
-            let Some(drawback) = self.drawback(&group, is_usable) else { return stripe };
+            let Some(drawback) = self.drawback(&group, is_usable) else {
+                if group.holders.iter().any(|it| self.standing_of(*it) == Some(Standing::Up(Fill::High))) {
+                    // So they are known before their room is needed.
+                    neighbours()
+                        .for_each(|it| self.of(it).holders.iter().for_each(|it| _ = self.standing_of(*it)));
+                }
+                return stripe;
+            };
             best = best.filter(|(least, _)| *least <= drawback).or(Some((drawback, stripe)));
         }
         best.map_or(own, |(_, stripe)| stripe)

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::NodeId;
+use tensorkeel_core::{NodeId, NodeKey};
 use tensorkeel_transport::{Channel, Links, Urgency};
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
-use super::exchange::{Exchange, Payload};
+use super::exchange::{Exchange, Payload, bytes_in};
 use super::groups::Groups;
 use super::small_writes::SmallWrites;
 use super::wire::{Message, Receipt, Refusal};
@@ -24,6 +24,8 @@ const SILENT_PINGS: u32 = 5;
 const MAX_PINGS: u32 = 50;
 /// For how long a holder that has failed a write is excluded.
 const BACKOFF: Duration = Duration::from_secs(10);
+/// A holder is asked how full it is whenever it has been given one part in this many of its drives' size.
+const PARTS_PER_DRIVE: u64 = 64;
 
 /// This node's writes to holders, itself included.
 pub(super) struct Placer {
@@ -33,6 +35,8 @@ pub(super) struct Placer {
     groups: Rc<Groups>,
     /// Each until when.
     excluded: RefCell<HashMap<NodeId, Instant>>,
+    /// How many bytes each has been given since it was last asked for that.
+    given_bytes: RefCell<HashMap<NodeKey, u64>>,
 }
 
 impl Placer {
@@ -42,7 +46,14 @@ impl Placer {
         links: Rc<Links>,
         groups: Rc<Groups>,
     ) -> Rc<Self> {
-        Rc::new(Self { exchange, small_writes, links, groups, excluded: RefCell::default() })
+        Rc::new(Self {
+            exchange,
+            small_writes,
+            links,
+            groups,
+            excluded: RefCell::default(),
+            given_bytes: RefCell::default(),
+        })
     }
 
     /// Whether `node` has not failed a write lately, and is not known to be silent or without a drive.
@@ -63,7 +74,7 @@ impl Placer {
     /// Gives `payload` to `holder`.
     pub(super) async fn give(&self, payload: Arc<dyn Payload>, holder: NodeId, urgency: Urgency) -> Receipt {
         let receipt = tokio::select! {
-            written = self.write(payload, holder, urgency) => {
+            written = self.write(payload.clone(), holder, urgency) => {
                 written.inspect_err(|error| debug!(?holder, %error, "a write of fragments failed")).ok()
             }
             () = self.timed_out(holder) => None,
@@ -73,8 +84,26 @@ impl Placer {
             let (mut excluded, now) = (self.excluded.borrow_mut(), Instant::now());
             excluded.retain(|_, until| *until > now);
             excluded.insert(holder, now + BACKOFF);
+        } else if receipt.is_ok() {
+            self.note_given(holder, bytes_in(&payload.fragments().0));
         }
         receipt
+    }
+
+    /// A burst can fill drives between two rounds of pings, and their group would go on being chosen.
+    fn note_given(&self, holder: NodeId, bytes: u64) {
+        let health = self.groups.health.borrow();
+        let mut given_bytes = self.given_bytes.borrow_mut();
+        let given = given_bytes.entry(holder.key).or_default();
+        *given += bytes;
+        if health.report(holder).is_some()
+            && *given >= health.capacity_bytes(holder.key).unwrap_or(0) / PARTS_PER_DRIVE
+        {
+            given_bytes.remove(&holder.key);
+            for node in health.awaited().filter(|it| *it != holder).chain([holder]) {
+                self.links.send(node, Channel::Fragments, &Message::Ping);
+            }
+        }
     }
 
     async fn write(

@@ -325,6 +325,25 @@ async fn a_repair_onto_a_drive_that_is_too_small_keeps_pinned_forks() -> Result<
     eventually("the forks are whole", async || Ok(fragments(&cluster, 0..3).await? == [8; 3])).await
 }
 
+#[tokio::test]
+async fn a_repair_evicts_nothing_while_another_host_has_room() -> Result<()> {
+    let node_args = vec!["--cache-stripe=2+1".into()];
+    let cluster = Fixture::without_spares(ClusterOptions { node_args, ..with_disks(4) }).await?;
+    for number in 0..30 {
+        append(&cluster, 1, &format!("agent-{number}"), number..number + 1).await?;
+    }
+    let before = fragments(&cluster, 0..4).await?;
+    let host = (0..4).find(|&host| host != 1 && before[host] == 30).expect("three hosts have them");
+
+    cluster.terminate(host).await?;
+    cluster.set_binary(&with_small_drives(&cluster)?);
+    cluster.restart(host, true).await?;
+
+    cluster.wait_ready().await?;
+    eventually("all is made again", async || Ok(fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 90))
+        .await
+}
+
 /// A program that starts a node with 10 MiB of drives.
 fn with_small_drives(cluster: &Fixture) -> Result<std::path::PathBuf> {
     let (smaller, binary) = (cluster.dir().join("smaller"), env!("CARGO_BIN_EXE_tensorkeel"));
