@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{Name, Namespace, SessionId, Stamp};
+use tensorkeel_core::{KeyId, Name, Namespace, SessionId, Stamp};
 
 use crate::Promise;
 
@@ -388,6 +388,11 @@ impl SessionNo {
         let namespace = Namespace::new(NAMESPACE).expect("it is short");
         SessionId { name: Name::new(&self.name()).expect("it is short"), namespace }.slot().0
     }
+}
+
+/// The place of a key among the shards.
+pub fn slot_of_key(key: u64) -> u32 {
+    KeyId::of(&Namespace::new(NAMESPACE).expect("it is short"), &key.to_le_bytes()).slot().0
 }
 
 impl std::fmt::Debug for BlockNo {

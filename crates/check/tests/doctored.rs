@@ -2,13 +2,14 @@
 
 use tensorkeel_check::Promise::{self, *};
 use tensorkeel_check::record::{
-    Answer, BlockNo, Call, Demand, Expectation, Fault, FaultKind, Host, Issue, Op, SessionNo,
+    Answer, BlockNo, Call, Demand, Expectation, Fault, FaultKind, Host, Issue, Op, SessionNo, slot_of_key,
 };
 use tensorkeel_check::{Record, judge};
 use tensorkeel_core::Stamp;
 
 const S: SessionNo = SessionNo(1);
 const PUT_KEY: u64 = u64::MAX;
+const AMPLE: u64 = 30_000_000;
 const CHILD: SessionNo = SessionNo(2);
 
 /// Calls that follow each other, unless one is made to overlap those before it.
@@ -95,6 +96,29 @@ impl Story {
             issue.slots = session.slot()..=session.slot();
         }
         story
+    }
+
+    /// A shard of one slot.
+    fn shard(self, slot: u32, group: [Host; 3]) -> Self {
+        let mut story = self.token(0, 1, group);
+        story.record.tokens.last_mut().unwrap().slots = slot..=slot;
+        story
+    }
+
+    fn later(self, millis: u64) -> Self {
+        Self { now: self.now + 1000 * millis, ..self }
+    }
+
+    /// The last call had so many microseconds, and took five.
+    fn within(mut self, timeout: u64) -> Self {
+        let call = self.record.calls.last_mut().unwrap();
+        call.deadline = Some(call.start + timeout);
+        self
+    }
+
+    fn put(self, after: Option<u64>, key: u64, block: u32) -> Self {
+        let op = Op::Put { after, keys: vec![key], blocks: blocks(&[block]), versions: vec![block.into()] };
+        self.call(0, op, Answer::Versions(vec![block.into()]))
     }
 
     fn find(self, answer: Answer) -> Self {
@@ -718,21 +742,68 @@ fn only_a_caller_with_a_limit_is_shed() {
 }
 
 #[test]
-fn keys_are_unknown_only_during_a_fault_or_after_a_second_or_their_timeout() {
-    let shed = Answer::View { blocks: vec![], missed: 1, stale: false, shed: true };
-    let find_within = |story: Story, timeout| {
-        let mut story = story.call(0, Op::Find { keys: vec![7] }, shed.clone());
-        let call = story.record.calls.last_mut().unwrap();
-        call.deadline = Some(call.start + timeout);
-        story
-    };
-    let find = |story| find_within(story, 30_000_000);
+fn a_key_is_unknown_only_while_its_shard_or_its_chains_is_down_or_after_its_timeout() {
+    let shed = || Answer::View { blocks: vec![], missed: 1, stale: false, shed: true };
+    let find = |story: Story| story.call(0, Op::Find { keys: vec![PUT_KEY] }, shed());
+    needs_a_shard_down(Story::begun(), slot_of_key(PUT_KEY), find, NoMiss);
 
-    find_within(Story::begun(), 5).breaks(&[]);
-    find_within(Story::begun(), 11).breaks(&[NoMiss]);
-    find(Story::begun()).breaks(&[NoMiss]);
-    find(Story::begun().fault(FaultKind::Pause, &[1])).breaks(&[]);
-    find(Story { now: 2_000_000, ..Story::begun() }).overlapping(100_000).breaks(&[]);
+    let (head, other) = (PUT_KEY - 1, PUT_KEY - 2);
+    let chains = Story::begun().put(None, head, 3).put(Some(head), PUT_KEY, 4).put(None, other, 5);
+    needs_a_shard_down(chains.clone(), slot_of_key(head), find, NoMiss);
+    let elsewhere = chains.shard(slot_of_key(other), [1, 2, 3]).fault(FaultKind::Kill, &[1, 2]);
+    find(elsewhere).within(AMPLE).breaks(&[NoMiss]);
+}
+
+#[test]
+fn a_search_is_shed_for_overload_only_while_its_own_hosts_memory_is_filled() {
+    let shed = || Answer::View { blocks: vec![], missed: 1, stale: false, shed: true };
+    let find = |story: Story| story.call(0, Op::Find { keys: vec![PUT_KEY] }, shed()).within(AMPLE);
+    for kind in [FaultKind::FullMemory, FaultKind::Overfill, FaultKind::EnginePause] {
+        find(Story::begun().fault(kind, &[0]).later(1490)).breaks(&[]);
+        find(Story::begun().fault(kind, &[0]).later(1510)).breaks(&[NoMiss]);
+        find(Story::begun().fault(kind, &[1])).breaks(&[NoMiss]);
+    }
+}
+
+#[test]
+fn what_a_turn_has_put_is_stale_only_while_its_sessions_shard_or_its_chains_is_down() {
+    let put = Story::begun().fall_back().put(None, S.key(2), 3);
+    let find = |story: Story| story.call(0, Op::Find { keys: vec![S.key(2)] }, stale(&[3]));
+    for slot in [S.slot(), slot_of_key(S.key(2))] {
+        needs_a_shard_down(put.clone(), slot, find, RightBytes);
+    }
+    let elsewhere = put.shard(CHILD.slot(), [1, 2, 3]).fault(FaultKind::Kill, &[1, 2]);
+    find(elsewhere).within(AMPLE).breaks(&[RightBytes]);
+}
+
+/// Each excuse that the shard of `slot` gives `call`, and a record just outside it.
+fn needs_a_shard_down(story: Story, slot: u32, call: impl Fn(Story) -> Story, promise: Promise) {
+    use FaultKind::*;
+    let story = || story.clone().shard(slot, [1, 2, 3]).later(5000);
+    let after = |millis, story: Story| call(story.later(millis)).within(AMPLE);
+
+    call(story()).within(10).breaks(&[]);
+    call(story()).within(11).breaks(&[promise]);
+    after(0, story()).overlapping(200_000).breaks(&[promise]);
+
+    after(0, story().fault(Kill, &[1, 2])).breaks(&[]);
+    after(0, story().fault(Kill, &[2, 3])).breaks(&[promise]);
+    for kind in [Kill, Pause, Isolate, Stall] {
+        after(840, story().fault(kind, &[1])).breaks(&[promise]);
+        after(860, story().fault(kind, &[1])).breaks(&[]);
+        after(1490, story().fault(kind, &[1])).breaks(&[]);
+        after(1510, story().fault(kind, &[1])).breaks(&[promise]);
+        after(1000, story().fault(kind, &[4])).breaks(&[promise]);
+    }
+    after(1490, story().fault(Partition, &[1])).breaks(&[]);
+    after(1510, story().fault(Partition, &[1])).breaks(&[promise]);
+    for kind in [Drain, Terminate, ShardMoves, SessionMoves, WrongClock, FullDisk, EngineKill, EtcdKill] {
+        after(1000, story().fault(kind, &[1])).breaks(&[promise]);
+    }
+
+    let outage = || story().fault(EtcdPause, &[0, 1, 2]);
+    after(1000, outage().token(0, 2, [2, 3, 4])).breaks(&[]);
+    after(1000, outage()).breaks(&[promise]);
 }
 
 #[test]

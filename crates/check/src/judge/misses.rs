@@ -2,8 +2,9 @@
 
 use super::Verdict;
 use super::fencing::{Loss, is_planned};
+use super::silence::{Chains, is_recent, may_be_down, ran_out};
 use crate::Promise;
-use crate::record::{Answer, Call, Expectation, Fault, FaultKind, Micros, Op, Record};
+use crate::record::{Answer, Call, Expectation, Fault, FaultKind, Micros, Op, Record, slot_of_key};
 
 /// Links are made again and hints are said again within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
@@ -17,29 +18,35 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
             verdict.add(Promise::NoMiss, expected.at, None, summary);
         }
     }
-    for call in &record.calls {
-        if matches!(call.answer, Answer::View { shed: true, .. })
-            && !call.is_limited
-            && !may_be_unknown(record, call)
+    let chains = Chains::of(record);
+    for call in record.calls.iter().filter(|call| !call.is_limited) {
+        if let Answer::View { blocks, shed: true, .. } = &call.answer
+            && !may_be_unknown(record, &chains, call, blocks.len())
         {
             verdict.blame(Promise::NoMiss, call, "a fetch was shed although its caller gave no limit");
         }
     }
 }
 
-/// Whether `call` is by keys, and may have had no answer from a shard: for a fault, a whole second or all of its own time.
+/// Whether `call` is by keys, and its time ran out, its node was overloaded, or a shard was down that the key after
+/// the `found` ones needs.
 ///
-/// The check's callers wait for their answers, so they never make the overload in which a node sheds.
-fn may_be_unknown(record: &Record, call: &Call) -> bool {
-    let overlaps = |fault: &Fault| fault.start <= call.end && call.start <= fault.end + RECOVERY;
-    matches!(call.op, Op::Find { .. } | Op::StreamKeys { .. } | Op::Context { .. })
-        && (call.end - call.start >= 1_000_000 || ran_out(call) || record.faults.iter().any(overlaps))
-}
-
-/// Whether the node may have seen the timeout of `call` end. A pause between its readings of two clocks shortens that
-/// by up to a half, the time that it leaves for the answer included.
-fn ran_out(call: &Call) -> bool {
-    call.deadline.is_some_and(|deadline| 2 * (call.end - call.start) >= deadline - call.start)
+/// The check's callers wait for their answers, so only a fault that fills a node's own memory overloads that.
+fn may_be_unknown(record: &Record, chains: &Chains, call: &Call, found: usize) -> bool {
+    let (Op::Find { keys } | Op::StreamKeys { keys } | Op::Context { keys, .. }) = &call.op else {
+        return false;
+    };
+    let overloads = |fault: &Fault| {
+        matches!(fault.kind, FaultKind::FullMemory | FaultKind::Overfill | FaultKind::EnginePause)
+            && fault.targets.contains(&call.host)
+            && is_recent(fault, call)
+    };
+    ran_out(call)
+        || record.faults.iter().any(overloads)
+        || keys.get(found).is_some_and(|key| {
+            may_be_down(record, call, slot_of_key(*key))
+                || chains.may_be_unconfirmed(record, call, &keys[..=found])
+        })
 }
 
 fn is_excused(record: &Record, expected: &Expectation) -> bool {

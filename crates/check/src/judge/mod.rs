@@ -10,6 +10,7 @@ mod progress;
 mod recovered;
 mod search;
 mod sessions;
+mod silence;
 mod timeline;
 mod weights;
 
