@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, run, story};
 use tokio::time::sleep;
 
 /// Each block is a session of its own, and five are written a second.
@@ -15,23 +15,40 @@ async fn write_sessions(sim: &Sim, numbers: std::ops::Range<u64>) -> Result<()> 
     Ok(())
 }
 
+async fn write_to_slow_holders() -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+    // So their tallies differ at most moments, as they do on busy hosts.
+    sim.set_drive(1, 0, Some(DriveFault::Slow(Duration::from_millis(300))));
+    sim.set_drive(2, 0, Some(DriveFault::Slow(Duration::from_millis(600))));
+    write_sessions(&sim, 0..100).await?;
+
+    let busy = sim.work_during(async { write_sessions(&sim, 100..250).await.unwrap() }).await;
+
+    sim.rest(30).await;
+    let idle = sim.work_during(sim.rest(30)).await;
+    let [busy, idle] = [busy, idle].map(|it| it.sent["Fragments"].messages);
+    assert!(busy < idle * 5 / 4, "{busy} messages against {idle}");
+    Ok(())
+}
+
+/// Whether that scene has sent too much. It must not fail in any other way.
+fn is_restless(seed: u64) -> bool {
+    let run = run(write_to_slow_holders, seed).unwrap();
+    assert!(run.has_passed || run.log.contains("messages against"), "{}", run.log);
+    !run.has_passed
+}
+
+/// Comparing would show in every seed. The next test shows what is wrong in one of ten.
 #[test]
 fn holders_that_are_written_to_do_not_compare_what_they_had_before() {
-    story(async || {
-        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
-        // So their tallies differ at most moments, as they do on busy hosts.
-        sim.set_drive(1, 0, Some(DriveFault::Slow(Duration::from_millis(300))));
-        sim.set_drive(2, 0, Some(DriveFault::Slow(Duration::from_millis(600))));
-        write_sessions(&sim, 0..100).await?;
+    assert!((0..11).filter(|seed| is_restless(*seed)).count() <= 5);
+}
 
-        let busy = sim.work_during(async { write_sessions(&sim, 100..250).await.unwrap() }).await;
-
-        sim.rest(30).await;
-        let idle = sim.work_during(sim.rest(30)).await;
-        let [busy, idle] = [busy, idle].map(|it| it.sent["Fragments"].messages);
-        assert!(busy < 2 * idle, "{busy} messages against {idle}");
-        Ok(())
-    });
+/// Expected to fail: one of two slow holders is taken for a straggler now and then, is passed over, and must be repaired.
+#[test]
+#[should_panic(expected = "is restless")]
+fn neither_of_two_slow_holders_is_ever_passed_over() {
+    (0..150).for_each(|seed| assert!(!is_restless(seed), "seed {seed} is restless"));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use rand::{random_bool, random_range};
 use tensorkeel_client::{Blocks, Bytes, Cache, Client, Error, Key, Session};
-use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, key, story};
+use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, key, run, story};
 use tensorkeel_simkernel::Host;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -109,10 +109,39 @@ fn ranks_make_as_many_commits_as_one() {
     story(async || compare_commits(3, 10).await);
 }
 
-/// Lookups count too. With several hosts, their number would depend on where the keys fall.
 #[test]
 fn ranks_that_look_in_other_sessions_make_as_many_commits_as_one() {
     story(async || compare_commits(1, 2).await);
+}
+
+/// Lookups count too, and their number depends on where the keys fall. So each side has the same keys, in a cluster of its own.
+#[test]
+fn ranks_that_look_on_other_hosts_make_as_many_commits_as_one() {
+    async fn count(has_ranks: bool) -> Result<()> {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let engine = if has_ranks { engine(0).await? } else { vec![sim.cache(0)] };
+        // Otherwise the number of ranks would be part of each key.
+        let engine = Vec::from_iter(engine.iter().map(Cache::for_any_ranks));
+        for (first, len) in SIZES.into_iter().flat_map(|len| [(len as u64, len), (len as u64 + 100, len)]) {
+            let name = format!("agent-{first}");
+            take_turn(&engine, &name, first..first + 2, len).await?;
+            sim.rest(2).await;
+            let turn = async { drop(take_turn(&engine, &name, first..first + 4, len).await.unwrap()) };
+            println!("{}", sim.work_during(turn).await.commits);
+            expect(&engine, &name, first..first + 4, len).await?;
+        }
+        Ok(())
+    }
+    for seed in 0..2 {
+        let [one, several] = [run(async || count(false).await, seed), run(async || count(true).await, seed)]
+            .map(|run| {
+                let run = run.unwrap();
+                assert!(run.has_passed, "{}", run.log);
+                Vec::<u64>::from_iter(run.output.split_whitespace().map(|it| it.parse().unwrap()))
+            });
+        assert!(one.len() == 2 * SIZES.len() && !one.contains(&0));
+        assert_eq!(several, one);
+    }
 }
 
 #[test]
