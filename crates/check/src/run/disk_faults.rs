@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tensorkeel_cluster::Disk;
@@ -36,7 +36,9 @@ struct Written {
 /// Frees, truncates, moves and forks sessions while they are written out, or while they are read back.
 pub(super) async fn race(stage: &Stage, hosts: &[Host], rng: &mut SmallRng) -> Result<()> {
     let [home, reader, meddler] = [0, 1, 2].map(|place| stage.on(hosts[place]));
-    let sessions = try_join_all((0..8).map(|_| Written::on(stage, home.host))).await.unwrap_or_default();
+    // One failure must not end the others: an append that is dropped may land, and is not recorded.
+    let sessions = join_all((0..8).map(|_| Written::on(stage, home.host))).await;
+    let sessions = Vec::from_iter(sessions.into_iter().flatten());
     if rng.random_ratio(3, 4) {
         written_out(stage, home.host).await;
         let _fault = stage.inject(FaultKind::FullMemory, &[home.host]);
