@@ -245,6 +245,22 @@ def test_a_drained_host_gets_nothing_and_its_sessions_go_on_from_their_caches(si
         assert set.union(*next_turns()) == {site.ports[1]}
 
 
+def test_a_drained_host_gets_nothing_by_default_however_busy_the_other_is(site):
+    client, tokens = site.cluster.connect(2), site.begin("drained by default", 0)
+    with site.gateway(patient) as (envoy, _), agents(envoy, "roaming") as next_turns:
+        next_turns(1)
+        client.drain("host-0")
+        try:
+            until(lambda: client.remains("host-0")["drained"])
+            until(lambda: set.union(*next_turns()) == {site.ports[1]})
+
+            assert set.union(*next_turns()) == {site.ports[1]}
+            assert envoy.generate(tokens, "drained by default")[1:] == (640, site.ports[1])
+        finally:
+            client.drain("host-0", undo=True)
+        until(lambda: envoy.generate(prompt(None, 40)).port == site.ports[0])
+
+
 def test_the_endpoints_can_change_while_it_runs(site):
     with site.gateway(patient) as (envoy, picker):
         picker.list_engines({site.ports[1]: "host-1", free_port(): "host-0"})
@@ -286,6 +302,24 @@ def test_turns_stay_with_their_engines_while_the_layer_hangs_and_is_dead(site):
         site.cluster.wait_ready()
         until(lambda: picker.log.count("the layer answers") > 1)
         assert next_turns() == before
+
+
+def test_no_request_fails_by_default_while_the_layer_hangs_and_is_dead(site):
+    with site.gateway(patient, lookup_s=0.1) as (envoy, picker), agents(envoy, "adrift") as next_turns:
+        next_turns(1)
+        site.cluster.pause(2)
+        next_turns(1)
+        until(lambda: "picking without the layer" in picker.log)
+        for host in range(3):
+            site.cluster.kill(host)
+        next_turns()
+
+        answered = picker.log.count("the layer answers")
+        for host in range(3):
+            site.cluster.restart(host)
+        site.cluster.wait_ready()
+        until(lambda: picker.log.count("the layer answers") > answered)
+        next_turns(1)
 
 
 def test_no_request_fails_once_an_engine_has_died(site):
