@@ -451,3 +451,29 @@ fn blocks_that_are_put_again_while_their_emptied_chain_is_freed_are_found() {
     story(async || put_again_while_the_chain_is_freed(Shape::in_memory(3)).await);
     story(async || put_again_while_the_chain_is_freed(Shape::with_drives(5).arg("--max-owners=3")).await);
 }
+
+#[test]
+fn a_dead_hosts_fork_keeps_the_prompt_of_an_idle_parent_and_goes_once_that_is_used() {
+    story(async || {
+        let sim =
+            Sim::start(Shape::with_drives(4).arg("--cache-stripe=1+0").arg("--forget-lost-after=500ms"))
+                .await;
+        sim.cache(1).open("parent").await?.append(blocks(10..11)).await?;
+        sim.cache(0).fork("parent", "fork", None).await?.append(blocks(11..12)).await?;
+        sim.rest(2).await;
+
+        sim.kill(0);
+        sim.wipe_drives(0)?;
+        sim.restart(0);
+
+        sim.rest(120).await;
+        assert_eq!(sim.cache(1).sessions().await?.len(), 2);
+        for _ in 0..30 {
+            sim.cache(1).open("parent").await?;
+            sim.rest(10).await;
+        }
+        assert_eq!(sim.cache(1).sessions().await?.len(), 1);
+        assert_eq!(sim.cache(2).read("parent").await?.len(), 1);
+        Ok(())
+    });
+}
