@@ -44,13 +44,16 @@ struct Faults {
 pub async fn check() -> Result<()> {
     let memory =
         [Memory::Tight, Memory::Tight, Memory::Roomy, Memory::Roomy, Memory::Snug][random_range(0..5)];
-    // Snug memory owes every hit, which drives that are full or behind cannot give.
     let kinds = [None, None, Some(Disks::Large), Some(Disks::Large), Some(Disks::Full), Some(Disks::Slow)];
-    let disks = kinds[random_range(0..if memory == Memory::Snug { 4 } else { kinds.len() })];
+    check_with(memory, kinds[random_range(0..kinds.len())], FAULTS_FOR).await
+}
+
+/// One run of that kind, whose faults last for `duration`.
+pub async fn check_with(memory: Memory, disks: Option<Disks>, duration: Duration) -> Result<()> {
     let options = Options {
         binary: PathBuf::new(),
         seed: tensorkeel_simkernel::seed(),
-        duration: FAULTS_FOR,
+        duration,
         rate: CALLS_A_SECOND,
         scale: 1,
         memory,

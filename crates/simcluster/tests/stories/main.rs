@@ -4,6 +4,7 @@
 
 mod attachments;
 mod calm;
+mod campaigns;
 mod congestion;
 mod cuts;
 mod deltas;
