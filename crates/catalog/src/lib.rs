@@ -38,7 +38,7 @@ pub use backup::{Backup, Census};
 pub use error::{CatalogError, Result};
 pub use etcd::cluster::MemberHealth;
 pub use history::{Consultation, Signature};
-pub use members::{Applicant, DEFAULT_MAX_OWNERS, Joined};
+pub use members::{Applicant, DEFAULT_MAX_OWNERS, Joined, Marked};
 pub use quorum::Quorum;
 pub use watch::Update;
 pub use watermark::Watermark;

@@ -59,6 +59,17 @@ pub struct Joined {
     pub packs_fp8: bool,
 }
 
+/// The outcome of [`Catalog::set_draining`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Marked {
+    /// The member is as wanted.
+    Done,
+    /// Nobody has that name.
+    NoMember,
+    /// Its record is of this later revision.
+    WrittenAt(i64),
+}
+
 /// Written once for each generation, and again when its format is raised. The format comes first, so that every version can read it.
 pub(crate) struct Founding {
     pub(crate) format: u16,
@@ -175,14 +186,26 @@ impl Catalog {
         self.transact(vec![Txn::when([unchanged], [Op::delete(key)], []).into()]).await.map(|_| true)
     }
 
-    /// Marks a member as being emptied, or no longer. Returns whether there is one.
-    pub async fn set_draining(&self, name: &Name, draining: bool) -> Result<bool> {
-        let change = |member: Option<&Member>, _| {
-            member.map(|member| Member { draining, stopping: false, ..member.clone() })
+    /// Marks a member as being emptied, or no longer, unless its record has been written since the revision `as_of`.
+    ///
+    /// It writes even what is so already, so that an earlier call cannot land after it.
+    pub async fn set_draining(&self, name: &Name, draining: bool, as_of: i64) -> Result<Marked> {
+        let key = self.keys.member(NodeKey::of(name));
+        let record = self.get(key.clone()).await?;
+        let Some((member, record)) = member_in(record.as_ref(), name)?.zip(record) else {
+            return Ok(Marked::NoMember);
         };
-        let member = self.change_member(name, change).await?;
-        self.await_note_of_change().await?;
-        Ok(member.is_some())
+        if record.mod_revision > as_of {
+            return Ok(Marked::WrittenAt(record.mod_revision));
+        }
+        let wanted = encode(&Member { draining, stopping: false, ..member });
+        let unchanged = Compare::modified_at(key.clone(), record.mod_revision);
+        let write = Txn::when([unchanged], [Op::put(key.clone(), wanted.clone())], []);
+        match self.transact(vec![write.into(), Op::get(key)]).await?.records.pop() {
+            None => Ok(Marked::NoMember),
+            Some(after) if after.value != wanted => Ok(Marked::WrittenAt(after.mod_revision)),
+            Some(_) => self.await_note_of_change().await.map(|()| Marked::Done),
+        }
     }
 
     /// Marks the process `me` as about to end, and perhaps as `draining` until then, unless it is draining anyway.

@@ -69,7 +69,11 @@ impl Watermark {
         let path = data_dir.join(FILE_NAME);
         let text = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => text?,
+            // A bad sector is damage like any other.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => Vec::new(),
+            text => {
+                text.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))?
+            }
         };
         let mark = Self::parse(&text).map(|mark| {
             let signature = mark.signature.max(Signature::load(data_dir, mark.cluster));
@@ -386,6 +390,23 @@ mod tests {
 
             assert_eq!((mark.revision, mark.signature), (42, None));
         }
+    }
+
+    #[test]
+    fn a_mark_on_a_bad_sector_counts_as_none() {
+        let dir = tempfile::tempdir().unwrap();
+        // Nothing is mapped at address zero, so a read gives EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", dir.path().join(FILE_NAME)).unwrap();
+
+        assert_eq!(Watermark::load(dir.path()).unwrap(), None);
+    }
+
+    #[test]
+    fn a_model_that_an_earlier_release_has_noted_without_its_tail_is_no_other_history() {
+        let noted = Model { generation: 2, ..Model::default() };
+        let whole = Model { saved_in: [("1".parse().unwrap(), 2)].into(), ..noted.clone() };
+
+        assert!(whole.follows(&noted) && !noted.follows(&whole));
     }
 
     #[test]

@@ -22,7 +22,15 @@ impl Client {
 
     /// Has `node` begin to hand over all that it holds, or take part again. [`Self::remains`] tells how far it is.
     pub async fn set_draining(&self, node: &str, draining: bool) -> Result<()> {
-        self.operate(OperatorRequest::Drain(Name::new(node)?, draining)).await
+        // The write rests on a revision that this caller has seen, so whatever it does after giving up voids it.
+        let (client, mut as_of) = (self.for_one_call(), 0);
+        loop {
+            let request = Request::Operator(OperatorRequest::Drain(Name::new(node)?, draining, as_of));
+            match client.call(request, Effect::Writes).await? {
+                Response::Operator(OperatorResponse::Revision(revision)) => as_of = revision,
+                response => return answered!(response, Response::Operator(OperatorResponse::Done) => ()),
+            }
+        }
     }
 
     // Lets a drain end although the other drives are full. Off because it costs misses: an eighth of all

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{Stream, StreamExt};
-use tensorkeel_catalog::{Applicant, Catalog, CatalogError, DEFAULT_PREFIX, Update};
+use tensorkeel_catalog::{Applicant, Catalog, CatalogError, DEFAULT_PREFIX, Marked, Update};
 use tensorkeel_cluster::{ClusterOptions, Metadata};
 use tensorkeel_core::{
     ConfigId, Incarnation, Name, NodeId, NodeKey, ShardConfig, ShardId, Slot, Swap, Token,

@@ -26,7 +26,7 @@ async fn a_restarted_node_is_somebody_else_and_outlives_word_of_its_death() -> R
     let etcd = start_etcd(1).await?;
     let catalog = connect(&etcd.endpoints());
     let first = catalog.join(&applicant("a")).await?.member;
-    assert!(catalog.set_draining(&first.name, true).await?);
+    assert_eq!(catalog.set_draining(&first.name, true, i64::MAX).await?, Marked::Done);
 
     let second = catalog.join(&applicant("a")).await?.member;
 
@@ -37,7 +37,7 @@ async fn a_restarted_node_is_somebody_else_and_outlives_word_of_its_death() -> R
 
     assert!(catalog.forget(&second).await?);
     assert_eq!(next(&mut watch).await.forgotten, [second.id.key]);
-    assert!(!catalog.set_draining(&second.name, false).await?);
+    assert_eq!(catalog.set_draining(&second.name, false, i64::MAX).await?, Marked::NoMember);
     assert!(catalog.join(&applicant("a")).await?.member.id.incarnation > second.id.incarnation);
     Ok(())
 }
@@ -132,5 +132,24 @@ async fn a_change_of_the_rules_that_is_in_effect_already_voids_those_that_are_st
     let rules = catalog.change_rules(|_| {}).await?;
 
     assert_eq!((rules, revision()), (Default::default(), before + 1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_late_undo_does_not_end_a_later_drain() -> Result<()> {
+    let etcd = start_etcd(1).await?;
+    let catalog = connect(&etcd.endpoints());
+    let name = catalog.join(&applicant("host")).await?.member.name;
+    // The second time, the later drain finds it draining already.
+    for _ in 0..2 {
+        let Marked::WrittenAt(seen) = catalog.set_draining(&name, false, 0).await? else {
+            panic!("it has written without a revision");
+        };
+        assert_eq!(catalog.set_draining(&name, true, seen).await?, Marked::Done);
+
+        catalog.set_draining(&name, false, seen).await?;
+
+        assert!(catalog.member(&name).await?.unwrap().draining);
+    }
     Ok(())
 }

@@ -177,7 +177,7 @@ async fn what_a_node_acknowledges_or_acts_on_is_noted_on_its_disk_first() -> Res
 
         let issue = [create(&config(0, 1, 1))];
         persist(async || match write {
-            "drain" => witness.set_draining(&me.name, true).await.map(drop),
+            "drain" => witness.set_draining(&me.name, true, i64::MAX).await.map(drop),
             "rules" => {
                 witness.change_rules(|rules| _ = rules.disabled.insert(me.name.clone())).await.map(drop)
             }

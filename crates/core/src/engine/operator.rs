@@ -25,8 +25,8 @@ pub enum OperatorRequest {
     PrepareDrop(Namespace),
     /// Frees what is on that list. Answers the number of sessions.
     Drop(PinId),
-    /// Marks a node as draining, or no longer.
-    Drain(Name, bool),
+    /// Marks a node as draining, or no longer, if its record is as of this revision. Otherwise it answers the one to name.
+    Drain(Name, bool, i64),
     /// Answers what a node has yet to hand over.
     Remains(Name),
     /// Goes on with [`Self::Sessions`], and answers likewise.
@@ -58,6 +58,8 @@ pub enum OperatorResponse {
     Remains(Remains),
     /// Nothing was changed: the session is this incarnation.
     Incarnation(Stamp),
+    /// Nothing was changed: the record is of this revision.
+    Revision(i64),
     /// The node keeps a list until this pin is released.
     Prepared(PinId),
     /// Sessions and chains with their incarnations, from their owner, and whether more follow.

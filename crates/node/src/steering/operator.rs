@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tensorkeel_catalog::Catalog;
+use tensorkeel_catalog::{Catalog, Marked};
 use tensorkeel_core::engine::{
     NamespaceInfo, OperatorRequest, OperatorResponse, Retention, SessionInfo, Unlisted,
 };
@@ -134,10 +134,11 @@ impl Operator {
                     .await
                     .map(OperatorResponse::Erased)
             }
-            OperatorRequest::Drain(name, draining) => {
-                match self.catalog.set_draining(&name, draining).await {
-                    Ok(true) => Ok(OperatorResponse::Done),
-                    Ok(false) => Err(unknown(&name)),
+            OperatorRequest::Drain(name, draining, as_of) => {
+                match self.catalog.set_draining(&name, draining, as_of).await {
+                    Ok(Marked::Done) => Ok(OperatorResponse::Done),
+                    Ok(Marked::WrittenAt(revision)) => Ok(OperatorResponse::Revision(revision)),
+                    Ok(Marked::NoMember) => Err(unknown(&name)),
                     Err(error) => Err(Error::Unconfirmed(error.to_string())),
                 }
             }

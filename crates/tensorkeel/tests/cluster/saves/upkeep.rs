@@ -180,7 +180,7 @@ async fn a_draining_holder_keeps_its_shards_until_another_has_them() -> Result<(
     let (catalog, client) =
         (Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?, cluster.connect(0).await?);
 
-    catalog.set_draining(&Name::new(&cluster.name(0))?, true).await?;
+    catalog.set_draining(&Name::new(&cluster.name(0))?, true, i64::MAX).await?;
     until("it knows", async || Ok(client.status().await?.unsettled_shards == 6)).await?;
     assert_eq!((client.status().await?.saved_shards, files.on_disks(&cluster)), (6, vec![0, 1]));
     cluster.add_host().await?;
