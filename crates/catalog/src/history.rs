@@ -156,7 +156,7 @@ impl Catalog {
         let writer = self.guard.history.writer.load(Ordering::Relaxed);
         let for_watchers = writes_under(&self.keys.map()).then(|| self.keys.map_writer());
         let keys = [self.keys.signature(writer), self.keys.latest_writer()].into_iter().chain(for_watchers);
-        // Nested, because an etcd that is full still takes nested writes, and must go on taking those that it did.
+        // Nested, because a full etcd of an older release still takes nested writes. A current one refuses all.
         ops.push(Txn::when([], keys.map(|key| Op::put(key, encode_plain(&writer))), []).into());
         Signing(Some(&self.guard.history))
     }
