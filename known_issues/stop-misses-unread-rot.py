@@ -24,7 +24,9 @@ def main():
             file.seek(len(data) - 8)
             file.write(bytes(8))
         slow = ["-P", str(path), "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=200000"]
-        with subprocess.Popen(["strace", "-qf", "-o", "/dev/null", "-p", str(cluster.pid(1)), *slow]) as strace:
+        with subprocess.Popen(
+            ["strace", "-qf", "-o", "/dev/null", "-p", str(cluster.pid(1)), *slow]
+        ) as strace:
             try:
                 time.sleep(1)
                 cluster.terminate(0)

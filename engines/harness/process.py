@@ -22,6 +22,7 @@ OFFLINE_ON_CPU = {
     "HF_HUB_OFFLINE": "1",
     "LMCACHE_TRACK_USAGE": "false",
     "OMP_NUM_THREADS": "1",
+    "SGLANG_HOST_IP": "127.0.0.1",
     "TOKENIZERS_PARALLELISM": "false",
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
     "VLLM_HOST_IP": "127.0.0.1",

@@ -2,11 +2,12 @@
 
 import re
 
-from harness.models import TINY
+from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.sglang_server import Sglang
 from recording import calls
 from support import altered, cluster_of, prompt
+from tensorkeel.engines.checkout import checkout
 from test_sglang_identity import ADMIN_KEY, send
 
 TWO_RANKS = ["--tp-size", 2, "--disable-custom-all-reduce"]
@@ -74,3 +75,20 @@ def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():
             assert right != wrong
             assert cached == 0
             assert take_turn() == (right, 640)
+
+
+def test_a_pipeline_that_switches_beside_a_request_keeps_no_page_of_the_old_weights():
+    with cluster_of(2) as cluster:
+        client, tokens = cluster.connect(0), prompt("stages")
+        for version, folder in (("1", TINY), ("2", TINY_RETRAINED)):
+            client.publish("staged", version, folder, timeout=120)
+        old, new = (checkout(client, "staged", version) for version in "12")
+        engine = Sglang(old, cluster.socket(0), flags=["--pp-size", 2, "--admin-api-key", ADMIN_KEY])
+        body = {"input_ids": tokens, "sampling_params": {"max_new_tokens": 50, "ignore_eos": True}}
+        with running(engine):
+            with engine.open("/generate", body | {"stream": True}) as under_way:
+                under_way.readline()
+                send(engine, "POST", "/update_weights_from_disk", {"model_path": str(new)})
+                under_way.read()
+
+            assert engine.generate(tokens) == engine.generate(tokens, cache_salt="cold")

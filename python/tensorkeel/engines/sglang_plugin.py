@@ -15,6 +15,8 @@ from tensorkeel.engines import identity, sglang_tenants
 if TYPE_CHECKING:
     from tensorkeel.engines.sglang_updates import Updates
 
+_PIPELINE_TIMEOUT_S = 120
+
 
 @dataclass
 class Process:
@@ -71,6 +73,8 @@ def register() -> None:
     ):
         HookRegistry.register(request, _after_update, HookType.AFTER)
     HookRegistry.register(f"{updater}.release_memory_occupation", _around_release, HookType.AROUND)
+    asking = f"{managers}.tokenizer_manager.TokenizerManager._wait_for_model_update_from_disk"
+    HookRegistry.register(asking, _around_asking, HookType.AROUND)
     controller = f"{managers}.cache_controller"
     HookRegistry.register(f"{controller}.StorageOperation.__init__", _after_operation, HookType.AFTER)
     HookRegistry.register(
@@ -200,6 +204,21 @@ def _around_reload(reload: Callable[..., Any], updater: Any, *arguments: Any, **
     if answer[0] and process.updates:
         process.updates.note_loaded(updater.get_model())
     return answer
+
+
+async def _around_asking(ask: Callable[..., Any], manager: Any, request: Any) -> Any:
+    """Before a pipeline switches, while new requests are held back, a flush waits for all of its stages."""
+    backend = str(manager.config_value("hicache_storage_backend_extra_config"))
+    is_ours = "tensorkeel" in backend or _is_checkout(request.model_path)
+    if is_ours and request.flush_cache and manager.config_value("pp_size") > 1:
+        flushed = await manager.flush_cache(timeout_s=_PIPELINE_TIMEOUT_S)
+        if not flushed.success:
+            return (
+                False,
+                f"The weights are unchanged, since the cache cannot be flushed. {flushed.message}",
+                0,
+            )
+    return await ask(manager, request)
 
 
 def _around_flush(flush: Callable[..., Any], manager: Any, request: Any, *outcome: Any) -> Any:
