@@ -7,22 +7,27 @@ from types import SimpleNamespace
 from urllib.error import HTTPError
 
 import pytest
+import torch
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running
 from harness.sglang_server import Sglang
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save
 from support import cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
 from test_sglang_identity import ADMIN_KEY, send, send_when_idle
 
 WHOLE = 640
+UNUSED = "model.layers.0.self_attn.rotary_emb.inv_freq"
 
 
 @pytest.fixture(scope="module")
 def site():
     with cluster_of(2) as cluster:
         client = cluster.connect(0)
-        for version, folder in (("1", TINY), ("2", TINY_RETRAINED)):
+        # As many releases do, the first has a tensor that the engine never uses.
+        released = {file.name: file.read_bytes() for file in TINY.iterdir()}
+        released["model.safetensors"] = save(load_file(TINY / "model.safetensors") | {UNUSED: torch.ones(32)})
+        for version, folder in (("1", released), ("2", TINY_RETRAINED)):
             client.publish("policy", version, folder, timeout=120)
         old, new = (checkout(client, "policy", version) for version in "12")
         engines = (

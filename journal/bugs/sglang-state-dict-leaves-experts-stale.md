@@ -6,7 +6,7 @@
 
 **Cause.** transformers stacks a layer's experts, and SGLang skips names that it does not know.
 
-**Fix.** Stacks are taken apart by transformers' own rule for saving. For all else, `sglang_filling.py` marks each weight, projection and expert before the load of a checkout, and fails it if a mark is left. A later load must also fill whatever the first changed. SGLang then goes back to the earlier version.
+**Fix.** Stacks are taken apart by transformers' own rule for saving. For all else, `sglang_filling.py` marks each weight, projection and expert before the load of a checkout, and fails it if a mark is left. A later load must also fill whatever the first changed. SGLang then goes back to the earlier version. With that evidence, a version need no longer have all names of the first for the engine to share.
 
 **Test.** `test_an_engine_starts_with_stacked_experts_and_switches_to_others`, and `test_a_later_load_must_fill_all_that_the_first_did_even_if_with_the_same_values`.
 

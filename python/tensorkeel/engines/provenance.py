@@ -4,6 +4,7 @@ They are known only if our loader gave all of them, or if their digest is one th
 No call of an engine is taken at its word, because an update in place can bypass every hook.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -18,6 +19,8 @@ FIRST = "first"
 """Stands for the weights with which the engine started."""
 
 _REMEMBERED = 64
+# A load that leaves a weight unfilled fails, and the model uses none of the others.
+_DISPENSABLE = r"\.weight$|\.inv_freq$|(^|\.)mtp\."
 
 _given: defaultdict[Path, set[str]] = defaultdict(set)
 """By checkout, the tensors that our loader has given since the start, or since an update began."""
@@ -45,7 +48,7 @@ class Provenance:
     def end_update(self, model: torch.nn.Module) -> None:
         """The engine has loaded all that it has read, in the way in which it does at its start."""
         # With fewer tensors than at the start, the others would be those of some earlier version.
-        if self._loads.lacks_tensors() or not (name := self._loads.version()):
+        if self._loads.lacks_tensors(_DISPENSABLE) or not (name := self._loads.version()):
             return
         if found := digest_of(model):
             self._names.pop(found, None)
@@ -74,9 +77,10 @@ class Loads:
         is_alike = identity.settings_at(folder) == self._settings
         return name if is_alike else identity.digest([name, self._settings])
 
-    def lacks_tensors(self) -> bool:
+    def lacks_tensors(self, ignored: str | None = None) -> bool:
         """Whether the first version had others too. The model may never have used those."""
-        return bool(self._tensors.difference(*_given.values()))
+        lacking = self._tensors.difference(*_given.values())
+        return any(not (ignored and re.search(ignored, name)) for name in lacking)
 
 
 def noting(
