@@ -62,3 +62,13 @@ def test_a_hybrids_latest_checkpoint_is_its_sessions_state_and_is_not_put():
 
             assert take_turn(1200, "fork") == (cold, 896)
             assert calls(engine, "put") == []
+
+            # A twin resumes from another session's state, and must keep one of its own.
+            tokens = prompt("twins", 700)
+            assert [take_turn(600, name)[1] for name in ("elder", "twin")] == [0, 576]
+            cache.free("elder")
+            assert take_turn(700, "twin")[1] == 576
+
+            # A request without a session leaves blocks beyond that state.
+            tokens += take_turn(700, None, tokens=80)[0]
+            assert take_turn(780, "twin")[1] == 672

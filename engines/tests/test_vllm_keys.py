@@ -15,6 +15,9 @@ from harness.models import TINY, TINY_RETRAINED
 from tensorkeel.engines.identity import LMCACHE_MARK
 from tensorkeel.engines.vllm import layout, lmcache_salts, settings, stamps
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
+from tensorkeel.engines.vllm.finder import Finder
+from tensorkeel.engines.vllm.groups import Groups
+from tensorkeel.engines.vllm.messages import Greeting
 from vllm import SamplingParams, envs
 from vllm.config import KVTransferConfig, SpeculativeConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -238,6 +241,41 @@ def test_an_engine_that_returns_routed_experts_looks_for_no_block(config, return
     finds = connector.build_connector_meta(SimpleNamespace(num_scheduled_tokens={})).finds
 
     assert (tokens, len(finds)) == ((0, 0) if returns_experts else (None, 1))
+
+
+def handed_over(prefiller, decoder, tokens):
+    """What the second scheduler has its workers look for, once the first has answered."""
+    for connector in prefiller, decoder:
+        connector._greet([Greeting("the same")])
+    request = request_of([1] * tokens)
+    request.kv_transfer_params = {"do_remote_decode": True}
+    request.kv_transfer_params = prefiller.request_finished(request, [])[1] | {"do_remote_prefill": True}
+    decoder.on_new_request(request)
+    (find,) = decoder.build_connector_meta(SimpleNamespace(num_scheduled_tokens={})).finds
+    return find
+
+
+@pytest.mark.parametrize("algorithm", ["sha256", "sha256_cbor"])
+def test_a_decoder_does_not_wait_for_keys_that_are_made_in_another_way(plain, config, algorithm):
+    config.cache_config.prefix_caching_hash_algo = algorithm
+
+    assert handed_over(scheduler_of(config), scheduler_of(plain), 100).handed_over == (algorithm == "sha256")
+
+
+@pytest.mark.parametrize(("has_mtp", "blocks"), [(False, 3), (True, 2)])
+def test_a_decoder_waits_for_the_checkpoint_that_its_prefiller_stores(config, has_mtp, blocks):
+    groups = Groups(32, reach={1: 1}, drops_last_block=has_mtp)
+    with patch.object(Groups, "of", lambda *_: groups):
+        find = handed_over(scheduler_of(config), scheduler_of(config), 100)
+    finder, stored = (
+        Finder(MagicMock(timeout=300), "", groups, [0, 0]),
+        groups.checkpoint_keys(find.keys, blocks),
+    )
+    reader = MagicMock(gather=list, checkpoint=lambda _, keys, **__: [] if keys == stored else None)
+    finder.context, ended = lambda *_, **__: reader, MagicMock()
+
+    assert len(finder._await_prefill(find, ended)) == blocks
+    assert not ended.wait.called
 
 
 @pytest.fixture

@@ -14,6 +14,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     SupportsHMA,
 )
 from vllm.logger import init_logger
+from vllm.utils.hashing import get_hash_fn_by_name
+from vllm.v1.core.kv_cache_utils import resolve_none_hash_seed
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 from tensorkeel.engines import ranks
@@ -121,7 +123,10 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
         # Under `MultiConnector` these may be another connector's greetings.
         if namespaces := {str(it.namespace) for it in greetings if isinstance(it, Greeting)}:
-            self._scheduler.namespace_digest = digest(sorted(namespaces))
+            # Engines that make their keys in different ways share none, even within a namespace.
+            algorithm = self._vllm_config.cache_config.prefix_caching_hash_algo
+            seed = resolve_none_hash_seed(get_hash_fn_by_name(algorithm))
+            self._scheduler.namespace_digest = digest([sorted(namespaces), algorithm, seed])
         if Greeting(None) in greetings:
             # One rank's weights decide the blocks of all.
             self._retire()
@@ -136,7 +141,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         if self._scheduler.is_from_another_namespace(request):
             logger.warning_once(
                 "tensorkeel: a prefiller has another namespace than this engine, so its prompts are computed "
-                "again. Give both the same model and settings, and compare the namespaces that they log."
+                "again. Give both the same model and settings, and compare the namespaces that they log. "
+                "--prefix-caching-hash-algo and PYTHONHASHSEED must be the same too."
             )
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:

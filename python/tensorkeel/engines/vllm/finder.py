@@ -80,7 +80,9 @@ class Finder:
 
         def has_checkpoint(blocks: int) -> bool:
             keys = self._groups.checkpoint_keys(order.keys, blocks)
-            return not keys or context.has_checkpoint(blocks, keys, may_be_state=blocks == most)
+            return not keys or context.has_checkpoint(
+                blocks, keys, may_be_state=_may_be_state(context, blocks, most)
+            )
 
         most = min(expected, order.usable)
         blocks, _ = nearest(most, timeout, has_checkpoint)
@@ -88,7 +90,7 @@ class Finder:
 
     def _await_prefill(self, order: Find, ended: Event) -> Joined:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""
-        reader, keys = self.context(order, writes=False), order.keys[: order.usable]
+        reader, keys = self.context(order, writes=False), order.keys[: order.usable][: order.prefilled]
         blocks = Joined()
         deadline = time.monotonic() + self._layer.timeout
         while keys and self._layer.arena is not None:
@@ -103,11 +105,17 @@ class Finder:
     def _checkpoint(
         self, context: Context, keys: Sequence[bytes], most: int, blocks: int
     ) -> dict[int, list[tk.Block]] | None:
-        """A session's state follows all its blocks, so it can only be after the ``most`` that were found."""
+        """That after so many ``blocks``, of the ``most`` that were found."""
         if not (wanted := self._groups.checkpoint_keys(keys, blocks)):
             return {}
-        if (found := context.checkpoint(blocks, wanted, may_be_state=blocks == most)) is None:
+        found = context.checkpoint(blocks, wanted, may_be_state=_may_be_state(context, blocks, most))
+        if found is None:
             return None
         pages = self._groups.by_group(blocks, found)
         fits = all(len(page.data) == self._block_bytes[group] for group in pages for page in pages[group])
         return pages if fits else None
+
+
+def _may_be_state(context: Context, blocks: int, most: int) -> bool:
+    """A session's state follows all its own blocks, but its turn finds further ones by their keys."""
+    return blocks == most or context.session is not None

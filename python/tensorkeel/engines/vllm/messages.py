@@ -33,6 +33,8 @@ class Find(NamedTuple):
     lora: tuple[str, str] | None = None
     """The name and the path of its adapter."""
     tenant: str | None = None
+    prefilled: int | None = None
+    """After how many blocks a prefiller stores the prompt's checkpoint."""
 
 
 class Load(NamedTuple):

@@ -128,6 +128,8 @@ class Scheduler:
         held = {answer.held for answer in stay.answers}
         # A hybrid resumes only at the very checkpoint that every rank holds.
         blocks = stay.checkpointed = 0 if self._groups.reach and len(held) > 1 else min(held)
+        if request.session_id and 0 < blocks == self._groups.last_checkpoint(request.num_prompt_tokens):
+            stay.checkpointed -= 1  # It may be another session's, and this one must end with its own.
         return max(0, blocks - stay.first_to_load) * self._block_tokens
 
     def allocated(self, request: Any, pages: Sequence[list[int]], external_tokens: int) -> None:
@@ -284,6 +286,8 @@ class Scheduler:
         has_media = bool(request.mm_features)
         tenant = tenants.in_salt(request.cache_salt)
         find = Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora, tenant)
+        if handed_over:
+            find = find._replace(prefilled=self._groups.last_checkpoint(request.num_prompt_tokens))
         # Opening a session would fence off its saves, so it must not overtake those.
         is_saving = session and any(it.stay.request.session_id == session for it in self._saving.values())
         if self.lines is None or is_saving:
