@@ -1,5 +1,6 @@
 """An engine that has switched goes by the tensors that it holds, and not by those that it was given."""
 
+import json
 import shutil
 from types import SimpleNamespace
 
@@ -23,7 +24,12 @@ def site(tmp_path_factory):
 
         def version(name, model, change=dict):
             folder = shutil.copytree(model, tmp_path_factory.mktemp(name), dirs_exist_ok=True)
-            save_file(change(load_file(model / "model.safetensors")), folder / "model.safetensors")
+            tensors = change(load_file(model / "model.safetensors"))
+            if model != GPT_OSS:
+                del tensors["lm_head.weight"]
+                settings = json.loads((model / "config.json").read_text()) | {"tie_word_embeddings": True}
+                (folder / "config.json").write_text(json.dumps(settings))
+            save_file(tensors, folder / "model.safetensors")
             client.publish("reloaded", name, folder, timeout=300)
             return checkout(client, "reloaded", name)
 

@@ -9,6 +9,7 @@
 **Fix.** Each rank hashes its parameters and buffers after a start from a checkout, and after a switch. One that started leaves a witness of that hash in the layer (`vllm/witnesses.py`).
 One that switched joins the version's namespace only when it finds a witness of its own hash. Until then its namespace covers the hash, so that it shares with its like. Engines whose layers hold mere slices of the version count as alike, whatever their numbers of ranks.
 If the reload has skipped a tensor (`vllm/reloads.py`), or a witness of the same hardware and settings differs, it logs an error and shares nothing.
+On the CPU, vLLM also leaves the packed copy of a tied head old. That changes no page and is in no hash, so we pack it again.
 
 **Test.** `engines/tests/test_vllm_reloads.py`, and `test_an_engine_whose_reload_gives_other_tensors_than_a_start_does_is_kept_apart`.
 

@@ -43,6 +43,18 @@ class Reload:
         finally:
             layerwise._layerwise_process = process
 
+    def repack_tied_heads(self) -> None:
+        """On the CPU a head computes from a packed copy, which vLLM leaves old if the head is tied."""
+        from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
+
+        for layer in self._model.modules():
+            if (
+                isinstance(layer, ParallelLMHead)
+                and hasattr(layer, "cpu_linear")
+                and layer not in self._is_full
+            ):
+                layer.quant_method.process_weights_after_loading(layer)
+
     def left_out(self, lacked_tensors: bool) -> list[str]:
         """The tensors that it has not filled. A gap is padding, unless the version ``lacked_tensors``."""
         from vllm.model_executor.layers.attention import is_deferred_attention_layer
