@@ -24,7 +24,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.platforms import current_platform
 from vllm.platforms.interface import DeviceCapability
-from vllm.utils.hashing import sha256
+from vllm.utils.hashing import sha256, sha256_cbor
 from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, KVCacheGroupSpec, KVCacheTensor
 from vllm.v1.request import Request
@@ -243,23 +243,24 @@ def test_an_engine_that_returns_routed_experts_looks_for_no_block(config, return
     assert (tokens, len(finds)) == ((0, 0) if returns_experts else (None, 1))
 
 
-def handed_over(prefiller, decoder, tokens):
+def handed_over(prefiller, decoder, tokens, decoders_hash=sha256):
     """What the second scheduler has its workers look for, once the first has answered."""
     for connector in prefiller, decoder:
         connector._greet([Greeting("the same")])
     request = request_of([1] * tokens)
     request.kv_transfer_params = {"do_remote_decode": True}
     request.kv_transfer_params = prefiller.request_finished(request, [])[1] | {"do_remote_prefill": True}
+    init_none_hash(decoders_hash)
     decoder.on_new_request(request)
     (find,) = decoder.build_connector_meta(SimpleNamespace(num_scheduled_tokens={})).finds
     return find
 
 
-@pytest.mark.parametrize("algorithm", ["sha256", "sha256_cbor"])
-def test_a_decoder_does_not_wait_for_keys_that_are_made_in_another_way(plain, config, algorithm):
-    config.cache_config.prefix_caching_hash_algo = algorithm
+@pytest.mark.parametrize("algorithm", [sha256, sha256_cbor])
+def test_a_decoder_does_not_wait_for_keys_that_are_made_in_another_way(config, algorithm):
+    find = handed_over(scheduler_of(config), scheduler_of(config), 100, algorithm)
 
-    assert handed_over(scheduler_of(config), scheduler_of(plain), 100).handed_over == (algorithm == "sha256")
+    assert find.handed_over == (algorithm is sha256)
 
 
 @pytest.mark.parametrize(("has_mtp", "blocks"), [(False, 3), (True, 2)])

@@ -1,6 +1,7 @@
 """vLLM's connector interface, passed on to the scheduler's half or to a worker's."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 from weakref import WeakSet
 
@@ -14,12 +15,9 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     SupportsHMA,
 )
 from vllm.logger import init_logger
-from vllm.utils.hashing import get_hash_fn_by_name
-from vllm.v1.core.kv_cache_utils import resolve_none_hash_seed
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 from tensorkeel.engines import ranks
-from tensorkeel.engines.identity import digest
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages, block_bytes
 from tensorkeel.engines.provenance import FIRST
@@ -104,9 +102,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         timeout = float(self._kv_transfer_config.kv_connector_extra_config.get("timeout", DEFAULT_TIMEOUT_S))
         self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
         self._shared = FIRST
-        if config.model_config.multimodal_config and not media.are_named_by_contents(config):
-            logger.warning("tensorkeel: %s", media.UNNAMED)
-            self._scheduler.shares_media = False
+        self._scheduler.may_share_media = partial(media.are_named_by_contents, config)
         resets.install()
         embeddings.install()
         if not self._groups:
@@ -123,10 +119,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
         # Under `MultiConnector` these may be another connector's greetings.
         if namespaces := {str(it.namespace) for it in greetings if isinstance(it, Greeting)}:
-            # Engines that make their keys in different ways share none, even within a namespace.
-            algorithm = self._vllm_config.cache_config.prefix_caching_hash_algo
-            seed = resolve_none_hash_seed(get_hash_fn_by_name(algorithm))
-            self._scheduler.namespace_digest = digest([sorted(namespaces), algorithm, seed])
+            self._scheduler.namespaces = sorted(namespaces)
         if Greeting(None) in greetings:
             # One rank's weights decide the blocks of all.
             self._retire()

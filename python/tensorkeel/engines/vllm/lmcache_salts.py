@@ -206,7 +206,6 @@ def _numbers_media(config: Any) -> bool:
     if not (settings := config.model_config.multimodal_config):
         return False
     if not media.are_named_by_contents(config):
-        logger.warning_once("tensorkeel: %s", media.UNNAMED)
         return True
     return not settings.mm_processor_cache_gb and not config.cache_config.enable_prefix_caching
 

@@ -11,13 +11,15 @@ from functools import cache, wraps
 from typing import Any
 
 from vllm import envs
+from vllm.logger import init_logger
 
 from tensorkeel.engines import identity
 
-UNNAMED = "clients may name their pictures and sounds here, so requests with those share no blocks"
 _REMEMBERED = 1 << 16
 # The scheduler's process inherits this from the server's.
 _VARIABLE = "TENSORKEEL_NAMES_MEDIA"
+
+logger = init_logger("vllm.tensorkeel")
 
 
 class _Names:
@@ -42,7 +44,12 @@ class _Names:
 
 def are_named_by_contents(config: Any) -> bool:
     """Whether this engine's requests have passed through what `install` wraps."""
-    return _VARIABLE in os.environ and not (envs.VLLM_USE_RUST_FRONTEND or config.ec_transfer_config)
+    if _VARIABLE in os.environ and not (envs.VLLM_USE_RUST_FRONTEND or config.ec_transfer_config):
+        return True
+    logger.warning_once(
+        "tensorkeel: clients may name their pictures here, so requests with one share nothing"
+    )
+    return False
 
 
 @cache

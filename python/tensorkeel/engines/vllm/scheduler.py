@@ -12,8 +12,11 @@ from itertools import count
 from typing import Any
 from weakref import WeakSet
 
+from vllm.v1.core import kv_cache_utils
+
 import tensorkeel as tk
 from tensorkeel.engines import tenants
+from tensorkeel.engines.identity import digest
 from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.lines import Lines
@@ -61,10 +64,10 @@ class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
     def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool, timeout: float) -> None:
-        self.namespace_digest: str | None = None
-        """Equal among engines that share blocks. It is known once the workers have started."""
+        self.namespaces: list[str] = []
+        """Those of the workers, once they have started."""
         self.lines: Lines | None = None
-        self.shares_media = True
+        self.may_share_media: Callable[[], bool] = lambda: False
         self._patience = PATIENCE_S
         self._awaited: set[int] = set()
         """The tickets whose answers the coming step waits for."""
@@ -84,6 +87,13 @@ class Scheduler:
         self._counts: dict[str, float] = {}
         self._spanning: WeakSet[Any] = WeakSet()
         """The requests that began under other weights."""
+
+    @property
+    def namespace_digest(self) -> str | None:
+        """Equal among engines that share blocks."""
+        # The root of all keys follows from their algorithm and seed. Without prefix caching there is none.
+        root = getattr(kv_cache_utils, "NONE_HASH", None)
+        return digest([self.namespaces, root]) if self.namespaces else None
 
     @property
     def holds_pages(self) -> bool:
@@ -241,7 +251,7 @@ class Scheduler:
     def _may_share(self, request: Any) -> bool:
         if self._retired or request in self._spanning or tenants.is_malformed(request.cache_salt):
             return False
-        return not request.skip_reading_prefix_cache and (self.shares_media or not request.mm_features)
+        return not request.skip_reading_prefix_cache and (not request.mm_features or self.may_share_media())
 
     def _may_save(self, stay: _Stay) -> bool:
         # A rank that can save would wait for one that cannot.
@@ -287,7 +297,7 @@ class Scheduler:
         tenant = tenants.in_salt(request.cache_salt)
         find = Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora, tenant)
         if handed_over:
-            find = find._replace(prefilled=self._groups.last_checkpoint(request.num_prompt_tokens))
+            find = find._replace(prefilled=self._groups.last_checkpoint(request.num_tokens))
         # Opening a session would fence off its saves, so it must not overtake those.
         is_saving = session and any(it.stay.request.session_id == session for it in self._saving.values())
         if self.lines is None or is_saving:
