@@ -7,8 +7,9 @@
 //! outlasts the loss of any one rack, even if there are only two.
 //!
 //! In a large cluster the ring is that of the owners, so that other members come and go without changing any group.
-//! Those stand in only where too few owners answer.
+//! Those stand in only where too few owners answer, or too few are in other racks.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -23,7 +24,7 @@ const BACKUPS: usize = 2;
 const MAX_PROBED: usize = 16;
 /// While none of those answers, it tries the rest of the ring as many at a time, each for so many terms.
 const SEARCH_TERMS: u32 = 2;
-/// Other racks are sought only among so many successors, which bounds how many owners a small rack backs up.
+/// Other racks that are small are sought only among so many successors, which bounds how many owners each host backs up.
 const RACK_HORIZON: usize = 16;
 
 /// The backups that this node would choose now.
@@ -130,12 +131,51 @@ fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item 
     let all = || topology.successors(me.id.key).filter(|member| member.may_keep_shards());
     let staying = move || all().filter(|member| !member.degraded);
     let ring = move || staying().filter(|member| topology.has_seat(member.id.key));
-    let others = staying().filter(|member| !topology.has_seat(member.id.key) && !member.silent);
-    let nearby = ring().take(if me.rack.is_some() { RACK_HORIZON } else { 0 });
-    nearby
-        .filter(|member| member.rack != me.rack)
-        .take(MAX_PROBED / 2)
+    let others = move || staying().filter(|member| !topology.has_seat(member.id.key) && !member.silent);
+    let is_elsewhere = |member: &&Member| member.rack != me.rack;
+    let can_back_up_all = LazyCell::new(move || {
+        staying().filter(is_elsewhere).count() * RACK_HORIZON >= topology.seats() * BACKUPS
+    });
+    ring()
+        .chain(others())
+        .enumerate()
+        .map_while(move |(distance, member)| (distance < RACK_HORIZON || *can_back_up_all).then_some(member))
+        .filter(is_elsewhere)
+        .take(if me.rack.is_some() { MAX_PROBED / 2 } else { 0 })
         .chain(ring())
-        .chain(others)
+        .chain(others())
         .chain(all().filter(|member| member.degraded))
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{ConfigId, Incarnation, ShardConfig, ShardId, Slot, Token};
+
+    use super::*;
+
+    #[test]
+    fn every_owner_prefers_the_other_of_two_equal_racks_however_the_seats_are_dealt() {
+        for seats in [[64, 64], [86, 42], [120, 8], [127, 1], [128, 0]] {
+            let mut topology = Topology::with_max_owners(128);
+            for number in 0..256 {
+                let name = Name::new(&format!("host-{number}")).unwrap();
+                let rack = Some(Name::new(&format!("rack-{}", number % 2)).unwrap());
+                let member = Member { rack, ..Member::new(name, Incarnation(1), String::new()) };
+                if number / 2 < seats[number as usize % 2] {
+                    topology.learn_config(&ShardConfig {
+                        shard: ShardId(Slot(number)),
+                        last: Slot(number),
+                        token: Token { generation: 1, epoch: 1, config: ConfigId(1) },
+                        owner: member.id,
+                        backups: Default::default(),
+                    });
+                }
+                topology.learn_member(member);
+            }
+
+            for me in topology.members().filter(|it| topology.is_owner(it.id)) {
+                assert!(candidates(me, &topology).take(BACKUPS).all(|it| it.rack != me.rack), "{seats:?}");
+            }
+        }
+    }
 }

@@ -50,6 +50,8 @@ use crate::{Safeguard, Time};
 /// The [`Settings::hedge`] of a node: many round trips in a data centre, and little for a turn to lose.
 pub const HEDGE: Duration = Duration::from_millis(2);
 const TICKS_PER_TERM: u32 = 5;
+/// Each handover begins at a tick, and a host that stops has only seconds for several in a row, however long the lease is.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// Terms for which a node without a seat keeps its backups ready, once it has been told of a shard to come.
 const CANDIDACY_TERMS: u32 = 100;
 
@@ -75,7 +77,7 @@ pub struct Directory {
 pub struct Settings {
     /// This process.
     pub me: NodeId,
-    /// The term of a lease while no peer is late. Every other timer is a multiple of it.
+    /// The term of a lease while no peer is late. Every timeout is a multiple of it.
     pub lease: Duration,
     /// The least that an owner waits for one backup before it turns to the other. With zero it sends to both at once.
     pub hedge: Duration,
@@ -693,6 +695,6 @@ impl Directory {
     }
 
     fn tick_interval(&self) -> Duration {
-        self.settings.lease / TICKS_PER_TERM
+        MAX_TICK_INTERVAL.min(self.settings.lease / TICKS_PER_TERM)
     }
 }
