@@ -83,12 +83,12 @@ impl Cache {
 
     /// Says for how long a session is kept, wherever it is at home now or later. A fork does not inherit that.
     pub async fn retain(&self, name: &str, retention: Retention) -> Result<()> {
-        let (session, deadline, mut incarnation) = (self.session_id(name)?, self.client.deadline(), None);
+        let (session, deadline, mut seen) = (self.session_id(name)?, self.client.deadline(), None);
         let connection = self.client.connection(deadline).await?;
         loop {
-            let request = Request::Operator(OperatorRequest::Retain(session.clone(), incarnation, retention));
+            let request = Request::Operator(OperatorRequest::Retain(session.clone(), seen, retention));
             match connection.call(request, Effect::Writes, deadline).await? {
-                Response::Operator(OperatorResponse::Incarnation(standing)) => incarnation = Some(standing),
+                Response::Operator(OperatorResponse::RetainedAt(standing)) => seen = Some(standing),
                 response => return answered!(response, Response::Operator(OperatorResponse::Done) => ()),
             }
         }

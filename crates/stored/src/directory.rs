@@ -202,6 +202,9 @@ pub struct Session {
     /// It comes from one backup of a lost shard.
     #[prost(bool, tag = "21")]
     pub is_recovered: bool,
+    /// When its retention was last set, if it has been.
+    #[prost(message, optional, tag = "22")]
+    pub retained_at: Option<Stamp>,
 }
 
 /// A node that took a copy of a session.

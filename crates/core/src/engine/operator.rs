@@ -15,7 +15,7 @@ use crate::{ByteHours, Name, Namespace, SessionId, Slot, Stamp, Tenant, TenantRu
 pub enum OperatorRequest {
     /// Answers every session, or those that a namespace covers, as their owners list them. Of a long list it answers a part.
     Sessions(Option<Namespace>),
-    /// Says for how long a session is kept, if it is this incarnation. Otherwise it answers the one to name.
+    /// Says for how long a session is kept, if that was last set at this position. Otherwise it answers the one to name.
     Retain(SessionId, Option<Stamp>, Retention),
     /// Answers every namespace that holds memory or has a quota.
     Namespaces,
@@ -56,10 +56,10 @@ pub enum OperatorResponse {
     Freed(u64),
     /// What a node still has.
     Remains(Remains),
-    /// Nothing was changed: the session is this incarnation.
-    Incarnation(Stamp),
     /// Nothing was changed: the record is of this revision.
     Revision(i64),
+    /// Nothing was changed: the session's retention was last set at this position.
+    RetainedAt(Stamp),
     /// The node keeps a list until this pin is released.
     Prepared(PinId),
     /// Sessions and chains with their incarnations, from their owner, and whether more follow.

@@ -11,7 +11,7 @@ use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Handoff;
-use tensorkeel_protocol::state::{Seen, SessionOp, Verdict};
+use tensorkeel_protocol::state::{Retaining, Seen, SessionOp, Verdict};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -47,22 +47,21 @@ impl Hints {
 }
 
 impl Sessions {
-    /// Only the home does this, so that it is sure to know.
+    /// While the home of `epoch` lives, only it does this, so that it is sure to know.
     pub(crate) async fn retain(
         &self,
         session: &SessionId,
-        incarnation: Stamp,
-        retention: Retention,
+        epoch: Stamp,
+        retaining: Retaining,
         deadline: Instant,
     ) -> Result<()> {
         let lock = self.lock(session, deadline).await?;
-        let handle = self.holdings.with_copy(session, SessionCopy::handle);
-        let epoch = handle.filter(|it| it.incarnation == incarnation).map(|it| it.epoch).unwrap_or_default();
-        let reply = self.commit(lock, SessionOp::Retain(epoch, retention), Vec::new(), deadline).await?.0;
+        let reply =
+            self.commit(lock, SessionOp::Retain(epoch, retaining.into()), Vec::new(), deadline).await?.0;
         if reply.verdict != Verdict::Applied {
-            return Err(Error::Moved(format!("{session} is no longer at home here")));
+            return Err(Error::Moved(format!("the home or the retention of {session} keeps changing")));
         }
-        if let Retention::WhileUsed(_) = retention {
+        if let Retention::WhileUsed(_) = retaining.retention {
             self.hints.push(session.clone(), Hint::Lifetime);
         }
         if let Some(record) = reply.session.filter(|record| record.retention == Retention::Pinned) {

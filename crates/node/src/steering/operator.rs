@@ -16,7 +16,7 @@ use tensorkeel_core::{
     Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, ShardId, Slot, Stamp,
 };
 use tensorkeel_memory::Arena;
-use tensorkeel_protocol::state::{Command, Origin};
+use tensorkeel_protocol::state::{Command, Origin, Retaining};
 use tokio::time::{Instant, sleep};
 
 use crate::directory::Directory;
@@ -55,7 +55,7 @@ pub(crate) struct Operator {
 pub(crate) enum Question {
     /// No more than this many bytes of them.
     Sessions(ShardConfig, Option<Namespace>, Unlisted, usize),
-    Retain(SessionId, Stamp, Retention),
+    Retain(SessionId, Stamp, Retaining),
     Namespaces,
     Remains,
     Heirs(ShardConfig, Namespace),
@@ -84,8 +84,8 @@ impl Operator {
             OperatorRequest::MoreSessions(namespace, wanted) => {
                 self.page(namespace.as_ref(), &wanted, deadline).await.map(named)
             }
-            OperatorRequest::Retain(session, incarnation, retention) => {
-                self.retain(&session, incarnation, retention, deadline).await
+            OperatorRequest::Retain(session, seen, retention) => {
+                self.retain(&session, seen, retention, deadline).await
             }
             OperatorRequest::Namespaces => Ok(OperatorResponse::Namespaces(self.namespaces(deadline).await)),
             OperatorRequest::TenantQuotas(tenant, memory, disk) => {
@@ -166,9 +166,9 @@ impl Operator {
                 self.directory.commit(config.shard.0, Command::Fence, deadline, drop).await?;
                 self.heirs_here(&config, &namespace)
             }
-            Question::Retain(session, incarnation, retention) => self
+            Question::Retain(session, epoch, retaining) => self
                 .sessions
-                .retain(&session, incarnation, retention, deadline)
+                .retain(&session, epoch, retaining, deadline)
                 .await
                 .map(|()| OperatorResponse::Done),
             Question::Namespaces => {
@@ -344,7 +344,7 @@ impl Operator {
     async fn retain(
         &self,
         id: &SessionId,
-        incarnation: Option<Stamp>,
+        seen: Option<Stamp>,
         retention: Retention,
         deadline: Instant,
     ) -> Result<OperatorResponse> {
@@ -355,21 +355,21 @@ impl Operator {
         }
         loop {
             let record = self.sessions.look_up(id, deadline).await?;
-            if incarnation != Some(record.incarnation) {
-                return Ok(OperatorResponse::Incarnation(record.incarnation));
+            if seen != Some(record.retained_at) {
+                return Ok(OperatorResponse::RetainedAt(record.retained_at));
             }
-            let home = record.home;
-            if self.directory.machine().topology().is_proved_dead(home) {
-                return Err(Error::Moved(format!("the home of {id} has died: open it again")));
-            }
-            match self
-                .calls
-                .call(home, Question::Retain(id.clone(), record.incarnation, retention), deadline)
-                .await
-            {
-                Some(Err(Error::Moved(_))) if Instant::now() + RETRY_PAUSE < deadline => {
-                    sleep(RETRY_PAUSE).await
-                }
+            let is_home_dead = self.directory.machine().topology().is_proved_dead(record.home);
+            let retaining = Retaining { retention, replaces: record.retained_at, is_home_dead };
+            let answer = if is_home_dead {
+                let outcome = self.sessions.retain(id, record.epoch, retaining, deadline).await;
+                Some(outcome.map(|()| OperatorResponse::Done))
+            } else {
+                let question = Question::Retain(id.clone(), record.epoch, retaining);
+                self.calls.call(record.home, question, deadline).await
+            };
+            match answer {
+                // The record has changed, so there is nothing to wait for.
+                Some(Err(Error::Moved(_))) if Instant::now() + RETRY_PAUSE < deadline => {}
                 Some(outcome) => return outcome,
                 None => return Err(Error::Unconfirmed(format!("the home of {id} does not answer"))),
             }

@@ -331,7 +331,10 @@ impl World {
     }
 
     fn retain(&mut self, id: &SessionId, retention: Retention) {
-        self.commit(id, SessionOp::Retain(self.record(id).unwrap().epoch, retention));
+        let record = self.record(id).unwrap();
+        let retaining =
+            crate::state::Retaining { retention, replaces: record.retained_at, is_home_dead: false };
+        self.commit(id, SessionOp::Retain(record.epoch, retaining.into()));
         self.touch(id);
     }
 

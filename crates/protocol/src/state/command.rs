@@ -125,8 +125,8 @@ pub enum SessionOp {
     CommitMove(Stamp),
     /// Ends this move and changes nothing else.
     AbortMove(Stamp),
-    /// The home of this epoch says for how long it is kept.
-    Retain(Stamp, Retention),
+    /// The home of this epoch says for how long it is kept, or any node if that home is dead.
+    Retain(Stamp, Box<Retaining>),
     /// The sender has copied what a former home had, and keeps it in its place until the home has settled.
     StandIn,
     /// Opens it if it has exactly these chunks. It never creates it.
@@ -156,6 +156,17 @@ pub enum SessionOp {
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
     OpenKnowing(KnownChunks),
+}
+
+/// See [`SessionOp::Retain`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retaining {
+    /// The new retention.
+    pub retention: Retention,
+    /// It replaces none that was set after this, because its caller may have given up and set that one.
+    pub replaces: Stamp,
+    /// The sender has proof that the home has died, which therefore need not know.
+    pub is_home_dead: bool,
 }
 
 /// See [`SessionOp::Replace`].

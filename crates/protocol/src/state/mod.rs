@@ -26,7 +26,7 @@ use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
 pub use attachment::{Anchor, AttachedTo, Ending, PutFor, ended_until};
 pub use command::{
-    Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, SessionOp, Verdict,
+    Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, Retaining, SessionOp, Verdict,
 };
 use frees::Frees;
 pub use keys::{ChunkKeys, Fingerprint, Hint, Keys, Place};

@@ -35,6 +35,8 @@ pub struct Session {
     pub moving: Option<Move>,
     /// For how long it is kept.
     pub retention: Retention,
+    /// When that was last set, or else its incarnation.
+    pub retained_at: Stamp,
     /// For a chain that has been put only for sessions of one name, that name.
     pub attached_to: Option<Arc<AttachedTo>>,
     /// The chain from which it inherited, if it is one itself.
@@ -99,6 +101,7 @@ impl Session {
             holders: Vec::new(),
             moving: None,
             retention: Retention::default(),
+            retained_at: now,
             origin: None,
             attached_to: None,
             used: ShardTime::default(),

@@ -190,7 +190,12 @@ impl Edit<'_> {
             SessionOp::Free(incarnation) if *incarnation == Some(session.incarnation) => self.announce_free(),
             SessionOp::Free(Some(_)) if !Safeguard::FreeNamesIncarnation.is_on() => self.announce_free(),
             SessionOp::Expire(seen) if seen.holds_for(session) => self.announce_free(),
-            SessionOp::Retain(epoch, retention) if is_home_in(epoch) => session.retention = *retention,
+            SessionOp::Retain(epoch, it)
+                if (is_home_in(epoch) || it.is_home_dead && session.epoch == *epoch)
+                    && session.retained_at <= it.replaces =>
+            {
+                (session.retention, session.retained_at) = (it.retention, self.now)
+            }
             SessionOp::Settle(epoch) if is_home_in(epoch) => self.settle(),
             SessionOp::BeginMove if session.moving.is_some() => return Verdict::Conflict,
             SessionOp::BeginMove => self.advance_move(self.now, false),

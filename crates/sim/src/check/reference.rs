@@ -110,7 +110,7 @@ impl Reference {
             }
             SessionOp::Expire(seen) if live.epoch == Label::Is(seen.epoch) => self.session = None,
             SessionOp::Settle(epoch) if is_home(epoch) => {}
-            SessionOp::Retain(epoch, retention) if is_home(epoch) => live.retention = *retention,
+            SessionOp::Retain(epoch, it) if is_home(epoch) => live.retention = it.retention,
             SessionOp::Read { .. } | SessionOp::StandIn => {}
             SessionOp::BeginMove if live.moving.is_some() => return Verdict::Conflict,
             SessionOp::BeginMove => live.moving = Some((fresh, false)),

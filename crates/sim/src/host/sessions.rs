@@ -286,7 +286,12 @@ impl Sessions {
                 SessionOp::Create(prefix(local_chunks(self.copies.get(parent)?), *blocks).collect())
             }
             Call::Free => SessionOp::Free(handle.map(|handle| handle.incarnation)),
-            Call::Retain(retention) => SessionOp::Retain(handle?.epoch, *retention),
+            &Call::Retain(retention) => {
+                let replaces = tensorkeel_core::Stamp { index: u64::MAX, ..handle?.epoch };
+                let retaining =
+                    tensorkeel_protocol::state::Retaining { retention, replaces, is_home_dead: false };
+                SessionOp::Retain(handle?.epoch, retaining.into())
+            }
             Call::Move | Call::Inherit(_) => {
                 job.machine = Machine::Move(Moving::new(self.me, job.call.handoff(), job.deadline));
                 SessionOp::BeginMove

@@ -211,6 +211,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         ref holders,
         moving,
         retention,
+        retained_at,
         ref attached_to,
         origin,
         used,
@@ -263,6 +264,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         attached_to: attached_to.as_deref().map(|to| store_attachment(writer, to)),
         origin: origin.map_or(0, Origin::get),
         used: used.0,
+        retained_at: (retained_at != incarnation).then(|| retained_at.into()),
         is_recovered,
     };
     writer.part.sessions.push(session);
@@ -303,6 +305,7 @@ fn load_session(
         attached_to: stored.attached_to.map(|to| load_attachment(to, namespaces)).transpose()?,
         origin: NonZeroU64::new(stored.origin).map(Origin),
         used: ShardTime(stored.used),
+        retained_at: stored.retained_at.unwrap_or(stored.incarnation).into(),
         is_recovered: stored.is_recovered,
     };
     let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;

@@ -101,6 +101,7 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
     for number in 0..3 * PART_ENTRIES as u32 {
         let chunks = if number == 7 { 2 * PART_ENTRIES as u32 } else { number % 4 };
         let mut session = Session::new(stamp(number.into()), node(1), (0..chunks).map(chunk).collect());
+        session.retained_at = stamp((number + number % 2).into());
         let name =
             Some(SessionId { name: Name::new("agent").unwrap(), namespace: Namespace::new("of").unwrap() });
         let to = AttachedTo {
