@@ -23,7 +23,9 @@ pub(crate) struct Endpoint {
     pub(crate) rails: Rails,
     pub(crate) packing: PackingRule,
     pub(crate) rdma: Option<Arc<Rdma>>,
+    /// On streams and relays.
     pub(crate) sent_bytes: AtomicU64,
+    pub(crate) sent_link_bytes: AtomicU64,
     pub(crate) partition: RwLock<Partition>,
     addresses: RwLock<HashMap<NodeKey, Contact>>,
     /// The helper of each link that has one.
@@ -66,6 +68,7 @@ impl Endpoint {
             rails,
             rdma,
             sent_bytes: AtomicU64::new(0),
+            sent_link_bytes: AtomicU64::new(0),
             partition: RwLock::default(),
             addresses: RwLock::default(),
             relays: RwLock::default(),

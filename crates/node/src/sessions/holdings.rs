@@ -238,7 +238,8 @@ impl Holdings {
             let has_lifetime = matches!(copy.retention(), Retention::WhileUsed(_));
             let is_news = copy.unreported() >= MIN_SLACK || has_lifetime && !copy.unreported().is_zero();
             if let Some(usage) = copy.usage(now).filter(|_| is_news) {
-                self.unreported.keep(now, session, usage, slack(copy.retention()));
+                let delay = if has_lifetime { Duration::ZERO } else { slack(copy.retention()) };
+                self.unreported.keep(now, session, usage, delay);
             }
         });
         self.remove(session);

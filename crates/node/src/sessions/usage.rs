@@ -1,20 +1,22 @@
 //! What this node tells the owners of shards about its copies, so that they can [free idle records](tensorkeel_protocol::idle).
 //!
 //! None of it is on a turn's path. An open or an append is a use that the shard logs itself. Other uses are reported in
-//! batches, and only if no append follows.
+//! batches, and only if no append follows. The owner asks only living processes, so one that leaves reports all first.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkId, SessionId};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::copies::SessionCopy;
+use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::idle::{Answer, Question, Remains, slack};
 use tensorkeel_protocol::state::{Command, Usage, Uses};
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use super::holdings::{InUse, first_own_chunk};
@@ -23,6 +25,7 @@ use crate::store::Cached;
 /// The most uses in one commit.
 const BATCH: usize = 1024;
 const TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// The uses that wait to be reported.
 #[derive(Default)]
@@ -37,9 +40,8 @@ struct Waiting {
 impl Unreported {
     /// Has the last use of `copy` reported, if that is worth it.
     pub(super) fn note(&self, now: Time, id: &SessionId, copy: &SessionCopy<Cached>) {
-        let slack = slack(copy.retention());
-        if copy.unreported() >= slack {
-            self.wait(id, now + slack, None);
+        if let Some(delay) = delay_of_report(copy) {
+            self.wait(id, now + delay, None);
         }
     }
 
@@ -60,6 +62,16 @@ impl Unreported {
     }
 }
 
+/// For how long the report of the last use of `copy` may wait, if it is worth one.
+///
+/// The restart of a home begins a lifetime again. That of a former home does not, so it keeps no use to itself.
+fn delay_of_report(copy: &SessionCopy<Cached>) -> Option<Duration> {
+    let has_left = copy.has_been_home() && copy.role() != Role::Home;
+    let is_urgent = has_left && matches!(copy.retention(), Retention::WhileUsed(_));
+    let delay = if is_urgent { Duration::ZERO } else { slack(copy.retention()) };
+    (copy.unreported() >= delay && !copy.unreported().is_zero()).then_some(delay)
+}
+
 impl Sessions {
     /// Commits the uses that are due. Each shard has a task of its own, so one that is down holds up no other.
     pub(super) fn report_uses(self: &Rc<Self>) {
@@ -70,38 +82,69 @@ impl Sessions {
         let waiting = holdings.unreported.0.borrow();
         let due = Vec::from_iter(waiting.iter().filter(|(_, it)| it.due <= now).map(|(id, _)| id.clone()));
         drop(waiting);
-        let mut by_shard = BTreeMap::<_, Uses>::new();
+        let mut all = Uses::new();
         for id in due {
-            let of_copy = |copy: &SessionCopy<_>| {
-                copy.usage(now).filter(|_| copy.unreported() >= slack(copy.retention()))
-            };
+            let of_copy = |copy: &SessionCopy<_>| delay_of_report(copy).and(copy.usage(now));
             let uses = [holdings.with_copy(&id, of_copy).flatten(), holdings.unreported.of_removed(now, &id)];
             if uses == [None; 2] {
                 holdings.unreported.0.borrow_mut().remove(&id);
                 continue;
             }
             holdings.unreported.0.borrow_mut().entry(id.clone()).and_modify(|it| it.due = now + TIMEOUT);
-            let shard = self.directory.machine().topology().shard_at(id.slot()).map(|it| it.shard);
-            by_shard.entry(shard).or_default().extend(uses.into_iter().flatten().map(|it| (id.clone(), it)));
+            all.extend(uses.into_iter().flatten().map(|it| (id.clone(), it)));
         }
-        for uses in by_shard.values().flat_map(|uses| uses.chunks(BATCH)) {
-            spawn_local(self.clone().commit_uses(now, uses.to_vec()));
+        for uses in self.batches(all) {
+            spawn_local(self.clone().commit_uses(now, uses, Instant::now() + TIMEOUT));
         }
     }
 
-    /// `uses` are as they stood `then`.
-    async fn commit_uses(self: Rc<Self>, then: Time, uses: Uses) {
+    /// Commits every use so far that may prolong a lifetime, due or not. Returns how many no shard has heard.
+    pub(crate) async fn report_all_uses(self: Rc<Self>, deadline: Instant) -> usize {
+        let (now, holdings) = (self.now(), &self.holdings);
+        for (id, viewed) in holdings.views() {
+            holdings.note_view(&id, viewed);
+        }
+        let of_removed = |id: &SessionId| Some((id.clone(), holdings.unreported.of_removed(now, id)?));
+        let mut uses = Uses::from_iter(holdings.unreported.0.borrow().keys().filter_map(of_removed));
+        for (id, copy) in holdings.copies.borrow().iter().filter(|(_, copy)| !copy.unreported().is_zero()) {
+            uses.extend(copy.usage(now).map(|it| (id.clone(), it)));
+        }
+        uses.retain(|(_, usage)| usage.is_at_home);
+        let deadline = deadline.min(Instant::now() + TIMEOUT);
+        loop {
+            let commits =
+                self.batches(uses).into_iter().map(|it| self.clone().commit_uses(now, it, deadline));
+            uses = join_all(commits).await.concat();
+            if uses.is_empty() || Instant::now() + RETRY_PAUSE >= deadline {
+                return uses.len();
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Each is for one shard.
+    fn batches(&self, uses: Uses) -> Vec<Uses> {
+        let mut by_shard = BTreeMap::<_, Uses>::new();
+        for (id, usage) in uses {
+            let shard = self.directory.machine().topology().shard_at(id.slot()).map(|it| it.shard);
+            by_shard.entry(shard).or_default().push((id, usage));
+        }
+        by_shard.values().flat_map(|uses| uses.chunks(BATCH)).map(Uses::from).collect()
+    }
+
+    /// `uses` are as they stood `then`. Returns those that their shard may not have heard.
+    async fn commit_uses(self: Rc<Self>, then: Time, uses: Uses, deadline: Instant) -> Uses {
         let (slot, command) = (uses[0].0.slot(), Command::Used(uses.clone()));
-        if self.directory.is_down(slot)
-            || self.directory.commit(slot, command, Instant::now() + TIMEOUT, drop).await.is_err()
+        if self.directory.is_down(slot) || self.directory.commit(slot, command, deadline, drop).await.is_err()
         {
-            return;
+            return uses;
         }
         let (now, holdings) = (self.now(), &self.holdings);
         // After a split, the other half has not heard them.
         let shard = self.directory.machine().topology().shard_at(slot).cloned();
-        for (id, usage) in uses.iter().filter(|(id, _)| shard.as_ref().is_some_and(|it| it.covers(id.slot())))
-        {
+        let (heard, unheard): (Uses, Uses) =
+            uses.into_iter().partition(|(id, _)| shard.as_ref().is_some_and(|it| it.covers(id.slot())));
+        for (id, usage) in &heard {
             holdings.copies.borrow_mut().edit(id, |copy| {
                 if copy.handle().incarnation == usage.incarnation {
                     copy.reported(now, usage.ago + now.since(then));
@@ -112,6 +155,7 @@ impl Sessions {
                 waiting.remove(id);
             }
         }
+        unheard
     }
 
     /// While this lives, the owner is told that a call about `session` is under way.

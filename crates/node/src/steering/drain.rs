@@ -17,6 +17,7 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Remains;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
+use tensorkeel_transport::Links;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -51,6 +52,7 @@ pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// This node's departure.
 pub(crate) struct Drain {
     me: NodeId,
+    links: Rc<Links>,
     directory: Rc<Directory>,
     store: Rc<Store>,
     sessions: Rc<Sessions>,
@@ -70,7 +72,7 @@ pub(crate) struct Drain {
 
 impl Drain {
     pub(crate) fn start(
-        me: NodeId,
+        links: Rc<Links>,
         directory: Rc<Directory>,
         store: Rc<Store>,
         sessions: Rc<Sessions>,
@@ -79,8 +81,10 @@ impl Drain {
         survey: Rc<Survey>,
     ) -> Rc<Self> {
         let (stopping, changed, silent, duplicates, obstacle, most_room) = Default::default();
+        let me = links.id();
         let this = Rc::new(Self {
             me,
+            links,
             directory,
             store,
             sessions,
@@ -124,6 +128,10 @@ impl Drain {
         let remains = self.remains();
         if !remains.is_drained() {
             return remains;
+        }
+        if let sessions @ 1.. = self.sessions.clone().report_all_uses(deadline).await as u64 {
+            let obstacle = Some("a shard has yet to hear of the last uses of sessions".into());
+            return Remains { sessions, obstacle, ..remains };
         }
         match self.saves.confirm_saved_shards(deadline).await {
             Ok(saved_shards) => Remains { saved_shards, ..self.remains() },
@@ -190,14 +198,25 @@ impl Drain {
                 tracing::warn!(%error, "cannot announce the stop, so shards will be taken over instead");
             }
         };
+        let report_uses = || self.sessions.clone().report_all_uses(Instant::now() + STOP_TIMEOUT);
+        // Also now, since the stop may be cut short.
+        spawn_local(report_uses());
         let emptied = async {
-            let (mut least, mut since) = (u64::MAX, Instant::now());
+            let (mut least, mut since, mut sent) = (u64::MAX, Instant::now(), self.links.streamed_bytes());
             while least > 0 && since.elapsed() < STOP_TIMEOUT && !self.survey.has_no_target() {
                 sleep(PAUSE).await;
-                let left = self.remains().in_memory();
-                if left < least || self.saves.is_handing_over() {
-                    (least, since) = (left, Instant::now());
+                let remains = self.remains();
+                // One session may take longer than the timeout.
+                let is_sending = std::mem::replace(&mut sent, self.links.streamed_bytes()) < sent;
+                if remains.in_memory() < least
+                    || is_sending && remains.sessions > 0
+                    || self.saves.is_handing_over()
+                {
+                    (least, since) = (remains.in_memory(), Instant::now());
                 }
+            }
+            if least == 0 {
+                report_uses().await;
             }
         };
         let is_late = async {
@@ -349,9 +368,12 @@ impl Drain {
         };
         let mut targets = self.survey.targets();
         let is_favoured = |node: &NodeId| favoured.contains(node) && !self.directory.seems_dead(*node);
-        targets.sort_by_cached_key(|target| std::cmp::Reverse((held(target), is_favoured(target))));
+        // Moves to a degraded host would soon take up all the places, and the other sessions would wait behind them.
+        let is_sound = |node: &NodeId| !self.directory.machine().topology().is_degraded(*node);
+        targets.sort_by_cached_key(|it| std::cmp::Reverse((is_sound(it), held(it), is_favoured(it))));
         if session.home == self.me {
-            self.prefer_capacity(&mut targets, self.sessions.bytes(&id)).await;
+            let sound = targets.iter().take_while(|it| is_sound(it)).count();
+            self.prefer_capacity(&mut targets[..sound], self.sessions.bytes(&id)).await;
         }
         self.offer(targets, || Order::TakeOver(id.clone(), handoff.clone())).await?;
         self.sessions.relinquish(&id, handoff).await;

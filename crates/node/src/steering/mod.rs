@@ -95,7 +95,7 @@ impl Steering {
         spawn_local(migration::migrate(store.memory().clone(), survey.clone(), orders.clone()));
         expiry::start(config.expire_after, links, catalog, directory, clock);
         let drain = Drain::start(
-            me,
+            links.clone(),
             directory.clone(),
             store.clone(),
             sessions.clone(),

@@ -9,6 +9,8 @@ use tensorkeel_core::Name;
 use tensorkeel_core::policy::{Action, Proposal};
 use tensorkeel_simcluster::{Shape, Sim, blocks, story};
 
+use crate::stops::store_sessions;
+
 const SEATS: usize = 4;
 
 fn large(shape: Shape) -> Shape {
@@ -302,6 +304,25 @@ fn a_quiet_fleet_pings_drives_seldom_and_still_replaces_a_holder_that_loses_powe
         sim.lose_power(holders().await?.into_iter().find(|it| !owners.contains(it)).unwrap());
         sim.rest(16).await;
         assert_eq!(holders().await?.len(), 8);
+        Ok(())
+    });
+}
+
+#[test]
+fn shards_outlast_one_rack_after_the_other_has_been_restarted() {
+    story(async || {
+        let sim = Sim::start(large(Shape { racks: 2, ..Shape::in_memory(8) })).await;
+        try_join_all([1, 3, 5, 7].map(|host| sim.terminate(host))).await?;
+        [1, 3, 5, 7].into_iter().for_each(|host| sim.restart(host));
+        sim.rest(25).await;
+        sim.ready().await?;
+        let names = store_sessions(&sim, 1).await?;
+
+        [0, 2, 4, 6].into_iter().for_each(|host| sim.lose_power(host));
+
+        for name in &names {
+            assert_eq!(sim.eventually(async || Ok(sim.cache(3).read(name).await?.len())).await?, 2);
+        }
         Ok(())
     });
 }

@@ -278,7 +278,7 @@ impl Connection {
         };
         match written {
             Ok(count) => {
-                endpoint.sent_bytes.fetch_add(count as u64, Ordering::Relaxed);
+                endpoint.sent_link_bytes.fetch_add(count as u64, Ordering::Relaxed);
                 self.write_pause.set(endpoint.rails.first().outbound.charge(count));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

@@ -293,6 +293,11 @@ impl Links {
 
     /// All the bytes that this node has sent, on links and on streams.
     pub fn sent_bytes(&self) -> u64 {
+        self.streamed_bytes() + self.endpoint.sent_link_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Those on streams, which carry the payloads.
+    pub fn streamed_bytes(&self) -> u64 {
         self.endpoint.sent_bytes.load(Ordering::Relaxed)
     }
 
