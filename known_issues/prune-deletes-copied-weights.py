@@ -1,4 +1,4 @@
-"""A prune deletes a version that an engine serves from its own copy, so the engine cannot start from it again.
+"""A prune deletes a version that an engine serves from its own copy, and would need for a restart.
 
 A node knows only which versions are open or rolled out. This engine has copied its weights and released them.
 """

@@ -12,7 +12,7 @@ import subprocess
 import time
 
 import tensorkeel as tk
-from scene import BINARY, MIB, block, exit_with
+from scene import BINARY, MIB, block, exit_with, terminate
 
 
 def main():
@@ -29,12 +29,13 @@ def main():
         ) as strace:
             try:
                 time.sleep(1)
-                cluster.terminate(0)
+                terminate(cluster, 0)
             finally:
                 strace.terminate()
+        has_failed = "may have the last copy" in cluster.log(0)
         is_intact = path.read_bytes().startswith(data)
-    print(f"the holder exited with 0, and the other copy is intact: {is_intact}")
-    return int(not is_intact)
+    print(f"the holder failed: {has_failed}; the other copy is intact: {is_intact}")
+    return int(not has_failed and not is_intact)
 
 
 if __name__ == "__main__":

@@ -46,17 +46,21 @@ impl Client {
     }
 
     /// Withdraws from `nodes` all versions but `current`, the last `keep_last - 1` others, and those that an alias names.
+    ///
+    /// A version that is newer than `current` goes only if it was [in use](Self::versions_in_use) `before` the rollout.
     pub async fn withdraw_older(
         &self,
         model: &str,
         current: &VersionName,
         keep_last: NonZeroU32,
         nodes: &[Name],
+        before: &BTreeSet<VersionName>,
     ) -> Result<Vec<Rollout>> {
-        let name = model.parse()?;
-        let (mut models, in_use) = futures::try_join!(self.models(), self.in_use(&name, nodes))?;
+        let name: ModelName = model.parse()?;
+        let (mut models, in_use) = futures::try_join!(self.models(), self.versions_in_use(model, nodes))?;
         let mut record = models.remove(&name).unwrap_or_default();
-        record.versions.retain(|version, _| in_use.contains(version));
+        let is_newer = |version: &VersionName| record.saved_in.get(version) > record.saved_in.get(current);
+        record.versions.retain(|it, _| in_use.contains(it) && (before.contains(it) || !is_newer(it)));
         // It may be an old version to which the nodes go back.
         record.saved_in.insert(current.clone(), u64::MAX);
         let mut withdrawals = Vec::new();
@@ -66,8 +70,9 @@ impl Client {
         Ok(withdrawals)
     }
 
-    async fn in_use(&self, model: &ModelName, nodes: &[Name]) -> Result<BTreeSet<VersionName>> {
-        let request = WeightsRequest::InUse(model.clone(), nodes.to_vec());
+    /// The versions that are open or rolled out on those of `nodes` that answer.
+    pub async fn versions_in_use(&self, model: &str, nodes: &[Name]) -> Result<BTreeSet<VersionName>> {
+        let request = WeightsRequest::InUse(model.parse()?, nodes.to_vec());
         let response = self.call(Request::Weights(request), Effect::Reads).await?;
         answered!(response, Response::Weights(WeightsResponse::InUse(versions)) => versions)
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,11 +13,14 @@ use tensorkeel_core::weights::{Blob, Hash, Manifest, ModelName, ShardName, Versi
 use tensorkeel_core::{Error, Name, Result};
 use tensorkeel_memory::{Joined, PrivateExtent};
 
-use crate::Client;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 use crate::pins::Unlisted;
 use crate::tensors::TensorIndex;
+use crate::{Client, DEFAULT_TIMEOUT};
+
+/// How often open weights look for a new life of their node.
+const RESTART_POLL: Duration = Duration::from_millis(250);
 
 /// Some or all shards of one version. They stay in memory until this, its clones, and every
 /// [`Shard`] and tensor taken from it are dropped. All engines on a node share one copy.
@@ -29,6 +32,7 @@ pub struct Weights {
 }
 
 struct Pinned {
+    client: Client,
     connection: Arc<Connection>,
     opened: Opened,
     /// For each shard, where it lies, once it is known to have arrived.
@@ -67,7 +71,7 @@ impl Client {
 
     /// Starts to load the named shards, or all, and returns without waiting for any.
     pub async fn open_weights(&self, model: &str, version: &str, shards: Option<&[&str]>) -> Result<Weights> {
-        self.pin_weights(WeightsRequest::Open(select(model, version, shards)?)).await
+        self.pin_weights(WeightsRequest::Open, select(model, version, shards)?).await
     }
 
     /// As [`Self::open_weights`], but first waits until the version is saved. Its shards load while it is being published.
@@ -79,17 +83,47 @@ impl Client {
         version: &str,
         shards: Option<&[&str]>,
     ) -> Result<Weights> {
-        self.pin_weights(WeightsRequest::OpenUpcoming(select(model, version, shards)?)).await
+        self.pin_weights(WeightsRequest::OpenUpcoming, select(model, version, shards)?).await
     }
 
-    async fn pin_weights(&self, request: WeightsRequest) -> Result<Weights> {
-        let (request, deadline) = (Request::Weights(request), self.deadline());
+    async fn pin_weights(
+        &self,
+        kind: fn(Selection) -> WeightsRequest,
+        selection: Selection,
+    ) -> Result<Weights> {
+        let model = selection.model.clone();
+        let (request, deadline) = (Request::Weights(kind(selection)), self.deadline());
         let connection = self.connection(deadline).await?;
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let opened = answered!(response, Response::Weights(WeightsResponse::Opened(opened)) => opened)?;
         let places = opened.shards.iter().map(|_| OnceLock::new()).collect();
-        let pinned = Arc::new(Pinned { connection, opened, places });
+        let pinned =
+            Arc::new(Pinned { client: self.with_timeout(DEFAULT_TIMEOUT), connection, opened, places });
+        tokio::spawn(Self::tell_later_lives(model, Arc::downgrade(&pinned)));
         Ok(Weights { pinned, tensors: Arc::default(), timeout: deadline.timeout })
+    }
+
+    /// Weights outlast their node. Each of its later lives learns that they are open, so that no prune deletes them.
+    async fn tell_later_lives(model: ModelName, weights: Weak<Pinned>) {
+        let mut told = None::<Pinned>;
+        loop {
+            tokio::time::sleep(RESTART_POLL).await;
+            let (client, version) = match weights.upgrade() {
+                Some(it) if told.as_ref().unwrap_or(&it).connection.wire.is_broken() => {
+                    (it.client.clone(), it.opened.version.clone())
+                }
+                Some(_) => continue,
+                None => return,
+            };
+            let (request, deadline) =
+                (Request::Weights(WeightsRequest::StillOpen(model.clone(), version)), client.deadline());
+            if let Ok(connection) = client.connection(deadline).await
+                && let Ok(Response::Weights(WeightsResponse::Opened(opened))) =
+                    connection.call(request, Effect::Reads, deadline).await
+            {
+                told = Some(Pinned { client, connection, opened, places: Vec::new() });
+            }
+        }
     }
 
     /// Has `nodes` load the named shards, or all, and keep them until [`Self::withdraw`], also across
@@ -171,7 +205,7 @@ impl Weights {
     }
 
     async fn arrival(&self, positions: Range<usize>, deadline: Deadline) -> Result<()> {
-        let Pinned { connection, opened, places } = &*self.pinned;
+        let Pinned { connection, opened, places, .. } = &*self.pinned;
         let awaited: Vec<usize> = positions.filter(|&at| places[at].get().is_none()).collect();
         if awaited.is_empty() {
             return Ok(());

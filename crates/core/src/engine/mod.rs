@@ -175,6 +175,7 @@ impl Request {
                 | Self::Weights(
                     WeightsRequest::Open(_)
                         | WeightsRequest::OpenUpcoming(_)
+                        | WeightsRequest::StillOpen(..)
                         | WeightsRequest::Describe(..)
                         | WeightsRequest::Await(_)
                 )

@@ -29,6 +29,9 @@ pub enum WeightsRequest {
     InUse(ModelName, Vec<Name>),
     /// Asks what a prune that keeps so many versions may delete. Answered by [`WeightsResponse::Prunable`].
     Prunable(ModelName, NonZeroU32),
+    /// Says that the caller has a version open from an earlier life of the node. Answered by
+    /// [`WeightsResponse::Opened`], without shards.
+    StillOpen(ModelName, VersionName),
 }
 
 /// Some or all shards of a version.

@@ -16,6 +16,8 @@ use super::{CheckpointFile, Directory};
 const SHARING_TIMEOUT: Duration = Duration::from_millis(500);
 /// It waits so long while large ones are on their way.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A disk that hangs must not keep the process from ending.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 const SHARING_POLL: Duration = Duration::from_millis(5);
 const REMOVAL_POLL: Duration = Duration::from_millis(250);
 const RESERVE_RETRY: Duration = Duration::from_secs(2);
@@ -49,7 +51,8 @@ impl Checkpoints {
         }
         let checkpoints: Vec<_> = self.directory.machine().checkpoints().cloned().collect();
         let (shards, shared) = (checkpoints.len(), self.directory.machine().has_shared_checkpoints());
-        let written = self.with_file(|file| file.write(checkpoints)).await;
+        let write = tokio::time::timeout(WRITE_TIMEOUT, self.with_file(|file| file.write(checkpoints)));
+        let written = write.await.unwrap_or_else(|late| Err(late.into()));
         match &written {
             Ok(saved) if *saved == shards => tracing::info!(shards, shared, "saved the directory"),
             Ok(saved) => tracing::warn!(shards, saved, "`cache_disk` is too small for the directory"),

@@ -44,7 +44,7 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         ("takeovers_total", status.takeovers, "Shards taken over from an owner that had not planned it."),
         ("weights_saved_shards", status.saved_shards, "Weight shards of which this disk is a holder."),
         ("weights_unsettled_shards", status.unsettled_shards, "Saved weight shards that are short of a copy."),
-        ("weights_lost_versions", figures.lost_versions, "Saved versions with a shard that no member has. Up to three nodes count them for the cluster, as of their last scrape."),
+        ("weights_lost_versions", figures.lost_versions, "Saved versions with a shard that no member has. A few nodes count them for the cluster, as of their last scrape."),
         ("weights_unreachable_versions", figures.unreachable_versions, "Saved versions that are not lost, with a shard that no running node shows. The same nodes count them."),
         ("metadata_requests_total", status.metadata_requests, "Requests sent to etcd, repeats included."),
         ("metadata_failures_total", figures.metadata_failures, "Transactions that etcd did not answer, or whose answer was refused."),

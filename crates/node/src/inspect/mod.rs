@@ -10,6 +10,7 @@ mod story;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse};
 use tensorkeel_core::inspect::{Description, Event, EventKind, Hits, ReplicaView, ShardView, Vitals};
 use tensorkeel_core::policy::{Action, Decision};
-use tensorkeel_core::{Name, Namespace, NodeId, Result, SessionId, ShardConfig, Slot};
+use tensorkeel_core::{Name, Namespace, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::saving::Verdict;
 use tensorkeel_transport::Channel;
@@ -174,15 +175,11 @@ impl Inspector {
     }
 
     /// Renews the figures on versions without a copy.
-    ///
-    /// That reads the whole catalog, so only the group of the first shard does it. Takeovers keep that on running nodes.
     pub(crate) async fn count_losses(&self) {
-        let me = self.admin.links.id();
-        let is_mine = |config: &ShardConfig| config.members().any(|node| node == me);
-        if !self.admin.directory.machine().topology().shard_at(Slot(0)).is_some_and(is_mine) {
+        let Ok(mut next) = self.next_count.try_lock() else { return };
+        if !self.counts_losses().await {
             return self.losses.set((0, 0));
         }
-        let Ok(mut next) = self.next_count.try_lock() else { return };
         if next.is_none_or(|next| next <= Instant::now()) {
             if let Ok(verdicts) = self.admin.saves.verdicts(None).await {
                 let count = |wanted| verdicts.iter().filter(|(_, verdict)| *verdict == wanted).count() as u64;
@@ -190,6 +187,23 @@ impl Inspector {
             }
             *next = Some(Instant::now() + COUNT_REST);
         }
+    }
+
+    /// That reads the whole catalog, so only the group of the first shard does it, and the first owner that runs.
+    async fn counts_losses(&self) -> bool {
+        let me = self.admin.links.id();
+        let shards = Vec::from_iter(self.admin.directory.machine().topology().shards().cloned());
+        if shards.first().is_some_and(|first| first.members().any(|node| node == me)) {
+            return true;
+        }
+        let Some(own) = shards.iter().position(|config| config.owner == me) else { return false };
+        let mut asked = BTreeSet::new();
+        for owner in shards[..own].iter().map(|config| config.owner).filter(|&owner| asked.insert(owner)) {
+            if self.admin.saves.silent_among([owner]).await.is_empty() {
+                return false;
+            }
+        }
+        true
     }
 
     fn answer(&self, question: &Question) -> Answer {

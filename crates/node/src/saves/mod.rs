@@ -335,7 +335,7 @@ impl Saves {
     }
 
     /// Those of `peers` that do not answer or are stopping, or whose disks hang.
-    async fn silent_among(&self, peers: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
+    pub(crate) async fn silent_among(&self, peers: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let ping = |peer| {
             let streams = self.replica_writer.streams.clone();
             blocking(move || (!wire::ping(&streams, peer)).then_some(peer))

@@ -7,7 +7,7 @@
 //! think of withdrawing a version that is no longer listed. It ends exactly if the version's last deletion is later than
 //! the declaration, so it does not matter when this node hears of that, or what restores have come between.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -41,7 +41,14 @@ pub(super) struct Declared {
     /// The requests whose versions are being opened and that nothing has overtaken, oldest first.
     pending: RefCell<Vec<Weak<Key>>>,
     changed: Notify,
+    ticket: Cell<Ticket>,
+    /// The latest request to declare each version.
+    asked_at: RefCell<BTreeMap<Key, Ticket>>,
 }
+
+/// How many requests to declare this process has had. A withdrawal names one, and undoes none that came later.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Ticket(u64);
 
 /// The opening is `None` from a restart until the version could be opened again.
 type Entries = BTreeMap<Key, (Declaration, Option<Opening>)>;
@@ -64,8 +71,20 @@ impl Declared {
             Vec::new()
         });
         let entries = declarations.into_iter().map(|it| (key(&it.selection), (it, None))).collect();
-        let (pending, changed) = Default::default();
-        Self { path, entries: Mutex::new(entries), pending, changed }
+        let (pending, changed, ticket, asked_at) = Default::default();
+        Self { path, entries: Mutex::new(entries), pending, changed, ticket, asked_at }
+    }
+
+    pub(super) fn ticket(&self) -> Ticket {
+        self.ticket.get()
+    }
+
+    fn note_request(&self, entries: &Entries, key: &Key) {
+        let (mut asked_at, pending) = (self.asked_at.borrow_mut(), self.pending.borrow());
+        let is_pending = |key: &Key| pending.iter().filter_map(Weak::upgrade).any(|other| *other == *key);
+        asked_at.retain(|key, _| entries.contains_key(key) || is_pending(key));
+        self.ticket.update(|Ticket(count)| Ticket(count + 1));
+        asked_at.insert(key.clone(), self.ticket());
     }
 
     /// The versions that are declared, whether or not they are open yet.
@@ -113,6 +132,7 @@ impl Declared {
 pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection, at: Moment) -> Result<LoadProgress> {
     let (declared, key) = (&weights.declared, key(&selection));
     let mut entries = declared.lock().await?;
+    declared.note_request(&entries, &key);
     let selection = with_declared(&entries, selection);
     let progress_in = |entries: &Entries| match entries.get(&key) {
         Some((declared, Some(opening))) if declared.selection == selection => Some(opening.load.progress()),
@@ -149,8 +169,12 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection, at: Mom
 }
 
 /// Ends the declaration of the version that `selection` names, if there is one.
-pub(super) async fn withdraw(weights: &Weights, selection: &Selection) -> Result<()> {
-    remove(weights, weights.declared.lock().await?, selection).await
+pub(super) async fn withdraw(weights: &Weights, selection: &Selection, ticket: Ticket) -> Result<()> {
+    let entries = weights.declared.lock().await?;
+    if weights.declared.asked_at.borrow().get(&key(selection)).is_some_and(|&asked| asked > ticket) {
+        return Err(Error::Unavailable("the version has just been rolled out again".into()));
+    }
+    remove(weights, entries, selection).await
 }
 
 async fn remove(

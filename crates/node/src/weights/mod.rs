@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
+use tensorkeel_core::engine::{Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Located, Manifest, ModelName, Moment, Shard, ShardName, VersionName};
 use tensorkeel_core::{Error, NodeId, NodeKey, Result};
@@ -40,9 +40,10 @@ use self::declared::Declared;
 use self::holds::Holds;
 use self::pruning::Pruning;
 use self::relay::Relay;
-use self::rollout::Order;
+use self::rollout::{Order, Standing};
 use self::spread::{Cargo, Load, Spread};
 use self::upcoming::Upcoming;
+use self::usage::CarriedOver;
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -69,7 +70,8 @@ pub(crate) struct Weights {
     declared: Declared,
     upcoming: Upcoming,
     pruning: Pruning,
-    orders: Rc<Calls<(Order, Selection, Moment), LoadProgress>>,
+    carried_over: CarriedOver,
+    orders: Rc<Calls<(Order, Selection, Moment), Standing>>,
     usage: Rc<Calls<ModelName, BTreeSet<VersionName>>>,
 }
 
@@ -128,6 +130,7 @@ impl Weights {
             declared: Declared::new(&config.data_dir),
             upcoming: Upcoming::default(),
             pruning: Pruning::default(),
+            carried_over: CarriedOver::new(),
             orders: Calls::new(links.clone(), Channel::Rollouts),
             usage: Calls::new(links.clone(), Channel::WeightsInUse),
         });
@@ -183,6 +186,10 @@ impl Weights {
                 let (located, begun) = upcoming::wait_for(self, &selection, deadline).await?;
                 self.open_located(&selection, located, begun, deadline).await?.pin(engine)?
             }
+            WeightsRequest::StillOpen(model, version) => {
+                let pin = engine.pin(self.carried_over.add(model, version.clone()), 0)?;
+                WeightsResponse::Opened(Opened { pin, version, stale: false, shards: Vec::new() })
+            }
             WeightsRequest::Describe(model, version) => {
                 let located = self.saves.locate(&model, &version, deadline).await?;
                 let (manifest, _) = self.manifest(&located, deadline).await?;
@@ -200,7 +207,7 @@ impl Weights {
                 rollout::give(self, Order::Declare, selection, nodes, deadline).await?,
             ),
             WeightsRequest::Withdraw(selection, nodes) => WeightsResponse::Rollout(
-                rollout::give(self, Order::Withdraw, selection, nodes, deadline).await?,
+                rollout::give(self, Order::Withdraw(None), selection, nodes, deadline).await?,
             ),
         })
     }

@@ -12,7 +12,8 @@ use tensorkeel_core::weights::Moment;
 use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result};
 use tokio::time::Instant;
 
-use super::{Weights, declared};
+use super::Weights;
+use super::declared::{self, Ticket};
 
 /// How long one busy node holds up the news of the others. It goes on with its order regardless.
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(2);
@@ -21,8 +22,12 @@ pub(super) const ANSWER_TIME: Duration = Duration::from_secs(2);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Order {
     Declare,
-    Withdraw,
+    /// Without a ticket it does nothing. Every answer has one.
+    Withdraw(Option<Ticket>),
 }
+
+/// A node's answer to an order.
+pub(super) type Standing = (LoadProgress, Ticket);
 
 /// Gives `order` to all of `nodes`.
 pub(super) async fn give(
@@ -38,7 +43,7 @@ pub(super) async fn give(
             (selection.version, stale, at) = (located.upload.version, located.stale, located.read_at)
         }
         // A version that has been deleted may still be declared.
-        Err(Error::Miss(_)) if order == Order::Withdraw => {}
+        Err(Error::Miss(_)) if order != Order::Declare => {}
         Err(error) => return Err(error),
     }
     let find = |name: &Name| {
@@ -48,9 +53,17 @@ pub(super) async fn give(
     };
     let ids: Vec<NodeId> = nodes.iter().map(find).collect::<Result<_>>()?;
     let deadline = deadline.min(Instant::now() + ANSWER_TIME);
-    let ask = async |node| {
+    let call = async |node, order| {
+        // The caller may have given up, and gone on to the opposite.
+        if Instant::now() >= deadline {
+            return Err(Error::Unavailable("the call expired before its order was sent".into()));
+        }
         let answer = weights.orders.call(node, (order, selection.clone(), at), deadline).await;
         answer.unwrap_or_else(|| Err(Error::Unconfirmed("it did not answer".into())))
+    };
+    let ask = async |node| match call(node, order).await? {
+        (progress, _) if order == Order::Declare => Ok(progress),
+        (_, ticket) => Ok(call(node, Order::Withdraw(Some(ticket))).await?.0),
     };
     let outcomes = join_all(ids.into_iter().map(ask)).await;
     Ok(Rollout { version: selection.version, stale, replicas: nodes.into_iter().zip(outcomes).collect() })
@@ -62,9 +75,12 @@ pub(super) async fn obey(
     order: Order,
     selection: Selection,
     at: Moment,
-) -> Result<LoadProgress> {
+) -> Result<Standing> {
+    let mut progress = LoadProgress::default();
     match order {
-        Order::Declare => declared::declare(&weights, selection, at).await,
-        Order::Withdraw => declared::withdraw(&weights, &selection).await.map(|()| LoadProgress::default()),
+        Order::Declare => progress = declared::declare(&weights, selection, at).await?,
+        Order::Withdraw(Some(ticket)) => declared::withdraw(&weights, &selection, ticket).await?,
+        Order::Withdraw(None) => {}
     }
+    Ok((progress, weights.declared.ticket()))
 }

@@ -1,14 +1,37 @@
 //! Finds out which versions of a model are in use. Copies in memory are recorded nowhere, so their nodes are asked.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::{Rc, Weak};
 
 use futures::future::join_all;
 use tensorkeel_core::weights::{ModelName, VersionName};
 use tensorkeel_core::{Member, Name, NodeId};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Weights;
 use super::rollout::ANSWER_TIME;
+
+/// The versions that engines have open from an earlier life of this node.
+pub(super) struct CarriedOver {
+    versions: RefCell<Vec<Weak<(ModelName, VersionName)>>>,
+    /// By then those engines have reconnected.
+    complete_at: Instant,
+}
+
+impl CarriedOver {
+    pub(super) fn new() -> Self {
+        Self { versions: RefCell::default(), complete_at: Instant::now() + ANSWER_TIME / 2 }
+    }
+
+    /// The version is in use until the result is dropped.
+    pub(super) fn add(&self, model: ModelName, version: VersionName) -> Rc<(ModelName, VersionName)> {
+        let (guard, mut versions) = (Rc::new((model, version)), self.versions.borrow_mut());
+        versions.retain(|other| other.strong_count() > 0);
+        versions.push(Rc::downgrade(&guard));
+        guard
+    }
+}
 
 /// What those of `nodes` use that answer.
 pub(super) async fn gather(weights: &Weights, model: &ModelName, nodes: &[Name]) -> BTreeSet<VersionName> {
@@ -37,8 +60,12 @@ pub(super) async fn ask(weights: &Weights, model: &ModelName, node: NodeId) -> O
 pub(super) async fn here(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
     // A disk that hangs holds up the declarations, and must not hide what engines use.
     let declared = timeout(ANSWER_TIME / 2, weights.declared.keys()).await.unwrap_or_default();
+    sleep_until(weights.carried_over.complete_at).await;
     let mut names =
         Vec::from_iter(weights.spreads().iter().flat_map(|it| it.wanted_by_version().into_keys()));
     names.extend(declared);
+    names.extend(
+        weights.carried_over.versions.borrow().iter().filter_map(|it| it.upgrade().as_deref().cloned()),
+    );
     names.into_iter().filter(|(name, _)| name == model).map(|(_, version)| version).collect()
 }

@@ -81,7 +81,11 @@ fn a_prune_spares_what_is_named_open_or_rolled_out_and_goes_on_beside_a_dead_hos
         assert_eq!(prune(&client, 2).await?, ["9"]);
 
         drop(open);
-        let withdrawn = client.withdraw_older(MODEL, &"7".parse()?, 1.try_into()?, &nodes).await?;
+        let (current, one) = ("7".parse()?, 1.try_into()?);
+        let overtaken = client.withdraw_older(MODEL, &current, one, &nodes, &[].into()).await?;
+        assert!(overtaken.is_empty(), "a newer version that was rolled out meanwhile stays");
+        let before = client.versions_in_use(MODEL, &nodes).await?;
+        let withdrawn = client.withdraw_older(MODEL, &current, one, &nodes, &before).await?;
 
         assert_eq!(Vec::from_iter(withdrawn.iter().map(|it| it.version.as_str())), ["8"]);
         sim.rest(1).await;

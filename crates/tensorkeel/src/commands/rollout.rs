@@ -89,10 +89,15 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };
     let started = Instant::now();
-    let Rollout { version, stale, mut replicas } = match args.withdraw {
-        true => client.withdraw(&args.model, args.version(), &nodes).await?,
-        false => declare(&args, &client, &nodes, output).await?,
+    let order = async {
+        match args.withdraw {
+            true => Ok(client.withdraw(&args.model, args.version(), &nodes).await?),
+            false => declare(&args, &client, &nodes, output).await,
+        }
     };
+    let asked = if args.keep_last.is_some() { &nodes[..] } else { &[] };
+    let (before, outcome) = tokio::join!(client.versions_in_use(&args.model, asked), order);
+    let Rollout { version, stale, mut replicas } = outcome?;
     if stale {
         eprintln!(
             "warning: etcd did not answer, so {}@{version} is what the node last knew. It may have been deleted, \
@@ -104,7 +109,8 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         let done =
             replicas.iter().filter(|(_, outcome)| outcome.as_ref().is_ok_and(LoadProgress::is_complete));
         let done = Vec::from_iter(done.map(|(node, _)| node.clone()));
-        let withdrawals = client.withdraw_older(&args.model, &version, keep_last, &done).await;
+        let withdrawals =
+            async { client.withdraw_older(&args.model, &version, keep_last, &done, &before?).await }.await;
         let withdrawals = withdrawals.context("older versions are not withdrawn; a repeat is safe")?;
         let failures =
             withdrawals.into_iter().flat_map(|it| it.replicas).filter(|(_, outcome)| outcome.is_err());

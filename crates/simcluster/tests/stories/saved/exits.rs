@@ -1,6 +1,7 @@
 //! A node exits with 0 only if another has shown its files, or every other member has announced its stop.
 
 use futures::future::{join_all, try_join_all};
+use tensorkeel_simcluster::DriveFault;
 
 use super::*;
 
@@ -88,6 +89,18 @@ fn a_node_that_cannot_save_its_directory_does_not_end_well() {
         let sim = Sim::start(Shape::with_drives(1)).await;
         sim.rest(5).await;
         fs::create_dir_all(format!("{}/directory/in-the-way", sim.data_dir(0)))?;
+
+        assert_one_fails(&sim, [0]).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_gives_up_saving_its_directory() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(1)).await;
+        sim.rest(5).await;
+        sim.set_all_drives(0, Some(DriveFault::Hung));
 
         assert_one_fails(&sim, [0]).await;
         Ok(())

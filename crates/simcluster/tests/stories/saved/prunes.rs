@@ -1,5 +1,6 @@
 //! A prune takes silence for no answer.
 
+use tensorkeel_client::Name;
 use tokio::time::Instant;
 
 use super::*;
@@ -49,6 +50,53 @@ fn a_silent_node_keeps_the_versions_that_it_may_have_opened_and_no_others() {
         sim.resume(others[0]);
         sim.rest(3).await;
         assert_eq!(prune(&sim, 0).await?, ["1", "2"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_version_stays_while_an_engine_has_it_open_from_its_nodes_last_life() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        publish(&sim, 0, "1", "one").await?;
+        publish(&sim, 0, "2", "two").await?;
+        let open = sim.client(2).weights(MODEL, "1").await?;
+
+        for _ in 0..2 {
+            sim.restart(2);
+            sim.ready().await?;
+            assert!(prune(&sim, 0).await?.is_empty());
+        }
+
+        drop(open);
+        sim.rest(1).await;
+        assert_eq!(prune(&sim, 0).await?, ["1"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_withdrawal_that_has_failed_does_not_end_a_later_rollout() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let nodes = [Name::new(&sim.name(2))?];
+        publish(&sim, 2, "1", "one").await?;
+        publish(&sim, 2, "2", "two").await?;
+        sim.client(1).declare(MODEL, "1", None, &nodes).await?;
+        sim.client(0).locate(MODEL, "1").await?;
+        sim.delay_etcd(0, Duration::from_millis(300));
+        let hasty = sim.client(0).with_timeout(Duration::from_secs(2));
+        let stall = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            sim.pause(0);
+        };
+        assert!(futures::join!(hasty.withdraw(MODEL, "1", &nodes), stall).0.is_err());
+
+        sim.client(1).declare(MODEL, "1", None, &nodes).await?;
+        sim.resume(0);
+        sim.rest(5).await;
+
+        assert!(prune(&sim, 1).await?.is_empty());
         Ok(())
     });
 }

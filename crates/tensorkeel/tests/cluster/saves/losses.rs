@@ -95,3 +95,17 @@ async fn a_version_whose_holders_are_back_with_empty_disks_is_lost_until_it_is_p
     assert!(client.lost_versions().await?.is_empty());
     until_counted(&cluster, &[], [0, 0]).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn versions_are_counted_although_the_whole_group_of_the_first_shard_is_down() -> Result<()> {
+    let cluster = LocalCluster::start(options(6, &["--http=127.0.0.1:0"])).await?;
+    let (client, files) = (cluster.connect(0).await?, Files::new(0..2));
+    files.publish(&client, "1").await?;
+    let (map, mut dead) = (client.map().await?, BTreeSet::from_iter(files.on_disks(&cluster)));
+    let group = map.members.iter().filter(|member| map.shards[0].members().any(|id| id == member.id));
+    dead.extend(group.filter_map(|member| tensorkeel_cluster::host_of(&member.name)));
+
+    futures::future::try_join_all(dead.iter().map(|&host| cluster.kill(host))).await?;
+
+    until_counted(&cluster, &Vec::from_iter(dead), [0, 1]).await
+}
