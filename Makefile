@@ -116,7 +116,8 @@ test-rdma: test-programs .venv/dev-installed
 	@guests/install
 	.venv/bin/pytest --timeout=0 guests $(RDMA)
 
-# Shows the bugs in docs/known-issues.md, in under four minutes, and fails on none. For some: KNOWN="-k drain"
+# Shows the bugs that the README lists, in under six minutes. Only a script that has decayed fails it.
+# For some: KNOWN="-k drain"
 test-known-issues: build .venv/dev-installed
 	@tools/install-network-tools || echo "The tests that need nft are left out."
 	.venv/bin/pytest --quiet --timeout=0 known_issues $(KNOWN)

@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from runner import Outcome, Runner, Script
+from runner import Outcome, Runner, Script, Verdict
 
 OUTCOMES = pytest.StashKey[dict[str, Future[Outcome]]]()
 GIB = 1 << 30
@@ -23,9 +23,11 @@ def pytest_addoption(parser):
 @pytest.fixture(scope="session")
 def outcomes(request):
     option = request.config.getoption
-    scripts: list[Script] = [item.callspec.params["script"] for item in request.session.items]
+    scripts: list[Script] = [
+        item.callspec.params["script"] for item in request.session.items if "outcomes" in item.fixturenames
+    ]
     runner = Runner(
-        time.monotonic() + (option("budget") or (7200 if option("slow") else 225)), option("slow")
+        time.monotonic() + (option("budget") or (7200 if option("slow") else 300)), option("slow")
     )
     with ThreadPoolExecutor(option("jobs") or room_for_jobs()) as pool:
         longest_first = sorted(scripts, key=lambda script: -script.seconds)
@@ -38,15 +40,18 @@ def outcomes(request):
 def pytest_terminal_summary(terminalreporter, config):
     futures = config.stash.get(OUTCOMES, {})
     outcomes = {name: futures[name].result() for name in sorted(futures) if not futures[name].exception()}
+    if not outcomes:
+        return
     terminalreporter.section("known issues")
-    for name, it in outcomes.items():
+    # What has not shown its bug comes last, where it is seen.
+    for name, it in sorted(outcomes.items(), key=lambda pair: list(Verdict).index(pair[1].verdict)):
         terminalreporter.line(f"{it.verdict:9} {name} ({it.seconds:.0f} s): {it.last_line}")
     counts = Counter(it.verdict for it in outcomes.values())
     terminalreporter.line(", ".join(f"{verdict}: {count}" for verdict, count in counts.most_common()))
 
 
 def room_for_jobs():
-    """A script mostly waits. Its cluster takes up to 2 GiB of memory, and as much of the drive."""
+    """A script mostly waits. Most clusters take under 1 GiB of memory, and less of the drive."""
     memory_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
-    by_size = min(memory_kib << 10, shutil.disk_usage("/var/tmp").free) // (2 * GIB)
-    return max(1, min(len(os.sched_getaffinity(0)) // 2, by_size))
+    by_size = min(memory_kib << 10, shutil.disk_usage("/var/tmp").free) // GIB
+    return max(1, min(len(os.sched_getaffinity(0)) * 3 // 4, by_size))

@@ -6,6 +6,9 @@ Two hosts of four save a version while the others are down. Then etcd goes back 
 and the pairs change places.
 """
 
+# Seconds: 30
+# Needs: nothing
+
 import shutil
 from pathlib import Path
 

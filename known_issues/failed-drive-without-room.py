@@ -9,6 +9,7 @@ It needs a C compiler.
 """
 
 # Seconds: 50
+# Needs: nothing
 
 import os
 import subprocess

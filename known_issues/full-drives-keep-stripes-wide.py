@@ -9,6 +9,7 @@ written.
 """
 
 # Seconds: 50
+# Needs: nothing
 
 import time
 

@@ -9,7 +9,8 @@ its swap. Two seconds into the outage, sessions of all shards are read on their 
 longer before the pause.
 """
 
-# Seconds: 60
+# Seconds: 80
+# Needs: nothing
 
 import os
 import signal
@@ -32,28 +33,34 @@ def etcd_pid(cluster):
             return int(process.name)
 
 
-with tk.LocalCluster(hosts=4, memory="64MiB", metadata_members=1) as cluster:
-    client, etcd = cluster.connect(3), etcd_pid(cluster)
-    cache, names = client.cache(NS), list(map(str, range(48)))
-    for name in names:
-        cache.open(name).append([name.encode()], [b"block"])
-    for attempt in range(25):
-        host = f"host-{attempt % 3}"
-        client.drain(host)
-        time.sleep(0.005 * attempt + 0.01)
-        os.kill(etcd, signal.SIGSTOP)
-        time.sleep(1)
-        stalled = [name for name in names if cache.read(name, timeout=0.1).stale]
-        if stalled:
-            time.sleep(10)
-            try:
-                cache.open(stalled[0])
-            except tk.Error as error:
-                print(
-                    f"try {attempt + 1}: no node has failed, and 11 s into the outage an open gives {error!r}"
-                )
-                sys.exit(1)
-        os.kill(etcd, signal.SIGCONT)
-        client.drain(host, undo=True)
-        time.sleep(2)
-print("no shard stalled in 25 outages")
+def main():
+    with tk.LocalCluster(hosts=4, memory="64MiB", metadata_members=1) as cluster:
+        client, etcd = cluster.connect(3), etcd_pid(cluster)
+        cache, names = client.cache(NS), list(map(str, range(48)))
+        for name in names:
+            cache.open(name).append([name.encode()], [b"block"])
+        for attempt in range(25):
+            host = f"host-{attempt % 3}"
+            client.drain(host)
+            time.sleep(0.005 * attempt + 0.01)
+            os.kill(etcd, signal.SIGSTOP)
+            time.sleep(1)
+            stalled = [name for name in names if cache.read(name, timeout=0.1).stale]
+            if stalled:
+                time.sleep(10)
+                try:
+                    cache.open(stalled[0])
+                except tk.Error as error:
+                    print(
+                        f"try {attempt + 1}: no node has failed, "
+                        f"and 11 s into the outage an open gives {error!r}"
+                    )
+                    sys.exit(1)
+            os.kill(etcd, signal.SIGCONT)
+            client.drain(host, undo=True)
+            time.sleep(2)
+    print("no shard stalled in 25 outages")
+
+
+if __name__ == "__main__":
+    main()

@@ -7,6 +7,7 @@ there are four tries.
 """
 
 # Seconds: 240
+# Needs: nothing
 
 import random
 import threading

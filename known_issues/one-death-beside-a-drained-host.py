@@ -5,6 +5,7 @@ hosts only "while two hosts are down". In the control nothing is drained.
 """
 
 # Seconds: 70
+# Needs: nothing
 
 import time
 

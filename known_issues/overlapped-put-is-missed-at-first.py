@@ -7,6 +7,7 @@ Exits 1 if c is ever missed, 0 if it never is, and 2 if the control misses it.
 """
 
 # Seconds: 5
+# Needs: nothing
 
 import tensorkeel as tk
 from scene import BINARY, NoScene, exit_with

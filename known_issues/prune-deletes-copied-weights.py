@@ -4,6 +4,7 @@ A node knows only which versions are open or rolled out. This engine has copied 
 """
 
 # Seconds: 5
+# Needs: nothing
 
 import tensorkeel as tk
 from scene import BINARY, exit_with

@@ -5,6 +5,9 @@ docs/semantics.md: a version's name means one set of contents for ever.
 Two hosts of four save a version after the backup. Only the other two start after the restore.
 """
 
+# Seconds: 30
+# Needs: nothing
+
 import subprocess
 import tempfile
 

@@ -1,5 +1,6 @@
 """What the scripts in this folder share. `test_known_issues.py` says how they are run."""
 
+import ctypes
 import hashlib
 import os
 import signal
@@ -7,13 +8,18 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+import urllib.request
 
 import tensorkeel as tk
 
-BINARY = os.path.abspath(os.environ.get("TENSORKEEL_BINARY") or "target/release/tensorkeel")
+BINARY = os.path.abspath(os.environ.get("TENSORKEEL_BINARY") or ".venv/bin/tensorkeel")
+ETCD = os.path.abspath(".tools/etcd") if os.path.exists(".tools/etcd") else "etcd"
+IS_CONTROL = "--control" in sys.argv
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 NAMESPACE = "model@1/bf16/tp0"
-MIB = 1 << 20
+KIB, MIB = 1 << 10, 1 << 20
 
 
 class NoScene(Exception):
@@ -37,7 +43,7 @@ def append(session, name, indices, size=MIB):
     session.append([f"{name}/{i}".encode() for i in indices], [block(name, i, size) for i in indices])
 
 
-def until(what, condition, seconds=20):
+def until(what, condition, seconds=60):
     end = time.monotonic() + seconds
     while not condition():
         if time.monotonic() > end:
@@ -137,3 +143,55 @@ def forget(cluster, host):
     endpoints = ",".join(cluster.metadata.endpoints)
     command = [BINARY, "forget", f"host-{host}", "--etcd-endpoints", endpoints]
     subprocess.run(command, check=True, capture_output=True)
+
+
+def require(condition, what):
+    if not condition:
+        raise NoScene(what)
+
+
+def local_cluster(hosts, memory="64MiB", **options):
+    return tk.LocalCluster(hosts, memory, **{"metadata_members": 1, "binary": BINARY} | options)
+
+
+def command(cluster, via, *words):
+    """Runs a command of `tensorkeel` against a host of a `LocalCluster`."""
+    line = [BINARY, *words, "--socket", str(cluster.socket(via))]
+    return subprocess.run(line, capture_output=True, text=True, timeout=120)
+
+
+def output_of(cluster, *words, via=0):
+    """What a command prints. It must succeed."""
+    done = command(cluster, via, *words)
+    require(done.returncode == 0, done.stderr)
+    return done.stdout
+
+
+def spawn(line, log, **options):
+    """Starts a process that dies with this thread."""
+    prctl = ctypes.CDLL(None).prctl
+    with open(log, "a") as output:
+        return subprocess.Popen(
+            list(map(str, line)),
+            stdout=output,
+            stderr=output,
+            preexec_fn=lambda: prctl(1, signal.SIGKILL),
+            **options,
+        )
+
+
+def etcd_line(folder, url, peer):
+    """The command line of an etcd with one member."""
+    return [
+        *(ETCD, f"--data-dir={folder}/etcd", f"--initial-cluster=default={peer}"),
+        *(f"--listen-client-urls={url}", f"--advertise-client-urls={url}"),
+        *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"),
+    ]
+
+
+def before_being_killed(undo):
+    """Undoes a fault that would outlast the script, if the runner's time is about to end."""
+    if deadline := os.environ.get("KNOWN_ISSUES_DEADLINE"):
+        timer = threading.Timer(float(deadline) - time.monotonic() - 5, undo)
+        timer.daemon = True
+        timer.start()

@@ -39,4 +39,5 @@ def main():
     return 0
 
 
-exit_with(main)
+if __name__ == "__main__":
+    exit_with(main)

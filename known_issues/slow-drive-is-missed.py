@@ -9,6 +9,7 @@ and no fetch limit. A pull that has brought no fragment is given up after 2 s an
 """
 
 # Seconds: 20
+# Needs: nothing
 
 import tensorkeel as tk
 from scene import BINARY, NAMESPACE, NoScene, append, exit_with, push_out, readable, written

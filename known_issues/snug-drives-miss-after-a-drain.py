@@ -6,6 +6,7 @@ The two seeds have each shown that, though not in every run. docs/checks.md desc
 """
 
 # Seconds: 950
+# Needs: nothing
 
 import re
 import subprocess

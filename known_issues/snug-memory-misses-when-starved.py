@@ -6,6 +6,7 @@ It has shown with about ten busy threads for each core, and needs such a load be
 """
 
 # Seconds: 450
+# Needs: nothing
 
 import re
 import subprocess

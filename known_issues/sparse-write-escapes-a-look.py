@@ -20,4 +20,5 @@ def main():
     return int(not is_seen)
 
 
-exit_with(main)
+if __name__ == "__main__":
+    exit_with(main)

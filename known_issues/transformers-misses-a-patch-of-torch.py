@@ -28,4 +28,5 @@ def main():
     return int(is_saved)
 
 
-exit_with(main)
+if __name__ == "__main__":
+    exit_with(main)

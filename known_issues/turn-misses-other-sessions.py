@@ -8,6 +8,7 @@ Exits 1 if it finds fewer than 100, 0 if it finds all, and 2 if the control does
 """
 
 # Seconds: 5
+# Needs: nothing
 
 import time
 

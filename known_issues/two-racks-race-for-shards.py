@@ -7,6 +7,7 @@ of them should be able to open them all, as it can in the control, where the oth
 """
 
 # Seconds: 40
+# Needs: nothing
 
 import os
 import signal

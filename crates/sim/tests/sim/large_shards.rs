@@ -128,7 +128,7 @@ fn a_successor_keeps_a_former_member_of_another_rack_until_its_first_backup_has_
     story.end();
 }
 
-/// Expected to fail: `docs/known-issues.md` lists it.
+/// Expected to fail: the README lists it.
 #[test]
 #[should_panic(expected = "the takeover waited for a copy")]
 fn a_takeover_in_one_of_two_racks_waits_for_no_copy() {
@@ -168,7 +168,7 @@ fn an_outsider_fetches_the_state_once_and_sends_it_once_to_a_backup_that_lacks_i
     story.end();
 }
 
-/// Expected to fail: `docs/known-issues.md` lists it.
+/// Expected to fail: the README lists it.
 #[test]
 #[should_panic(expected = "the shard stood still")]
 fn a_large_shard_answers_while_it_is_handed_to_an_outsider() {

@@ -35,7 +35,7 @@ fn an_idle_host_sends_no_more_in_a_larger_cluster() {
     assert!(large.idle_messages_a_host <= small.idle_messages_a_host);
 }
 
-/// Expected to fail: `docs/known-issues.md` lists it.
+/// Expected to fail: the README lists it.
 #[test]
 #[should_panic(expected = "it grows")]
 fn an_owners_death_moves_no_more_bytes_in_a_larger_cluster() {
