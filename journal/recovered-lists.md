@@ -85,4 +85,5 @@ The session's own name would read better, but a record keeps only its hash, and 
 - A shard that loses all three members recovers nothing, although homes still have their lists.
 - A turn whose put begins in the shard that is down stays unsaved, and so do its next turns, until that shard is back.
 - The appends that the backup lacked are missed. The home has them.
-- A put adopts a whole chain. If the backup had missed that chain's drop, its other branches are confirmed again too.
+
+This design let a lone backup undo acknowledged removals. They now [wait for both backups](bugs/recovery-undoes-a-drop.md).

@@ -362,13 +362,14 @@ fn a_loss_excuses_only_the_stale_blocks_that_its_shard_may_have_listed() {
 }
 
 #[test]
-fn a_recovered_list_outlasts_only_a_free_that_its_backup_may_have_missed() {
-    Story::begun().free(Answer::Done).lose_shard_of(S, 1).find(stale(&[1, 2])).breaks(&[]);
+fn a_recovered_list_outlasts_no_acknowledged_free() {
+    Story::begun().free(unconfirmed()).lose_shard_of(S, 1).find(stale(&[1, 2])).breaks(&[]);
+    Story::begun().free(Answer::Done).lose_shard_of(S, 1).find(stale(&[1, 2])).breaks(&[Fenced]);
     let lost = Story::begun().lose_shard_of(S, 1);
     lost.clone().free(unconfirmed()).find(stale(&[1, 2])).breaks(&[]);
     let freed = lost.free(Answer::Done);
     freed.clone().find(stale(&[1, 2])).overlapping(1).breaks(&[]);
-    freed.clone().lose_shard_of(S, 2).find(stale(&[1, 2])).breaks(&[]);
+    freed.clone().lose_shard_of(S, 2).find(stale(&[1, 2])).breaks(&[Fenced]);
     freed.find(stale(&[1, 2])).breaks(&[Fenced]);
 }
 

@@ -114,8 +114,13 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
     let request = |number| (Channel::Directory, 0u8, ReplicaId::from(owned), RequestId(number), RequestId(0));
     let ask = |channel| (channel, 0u8, 0u64, Duration::from_secs(1));
     let command = Command::Session(foreign.clone(), SessionOp::Create(vec![chunk]));
-    let create =
-        Message::Request { replica: owned.into(), id: RequestId(1), oldest_open: RequestId(0), command };
+    let create = Message::Request {
+        replica: owned.into(),
+        id: RequestId(1),
+        oldest_open: RequestId(0),
+        followed: 0,
+        command,
+    };
     let prefetch = (ask(Channel::Moves), 1u8, &foreign);
     let described = (Channel::Fetch, 1u8, vec![(chunk.id, &absent[..], 0u8)]);
     let lure = [encode((Channel::Directory, &create)), encode(prefetch), encode(&described)];

@@ -17,7 +17,14 @@ static WORDS: LazyLock<Words> = LazyLock::new(|| {
     let mut state = ShardState::empty(1);
     let command = Command::Session(session(), SessionOp::Open);
     let reply = state.apply(
-        &Entry { from: id(0), id: RequestId(0), oldest_open: RequestId(0), at: Default::default(), command },
+        &Entry {
+            from: id(0),
+            id: RequestId(0),
+            oldest_open: RequestId(0),
+            followed: 0,
+            at: Default::default(),
+            command,
+        },
         &mut |_, _| {},
     );
     Words::new()
@@ -57,6 +64,7 @@ fn shard(input: &[u8]) {
                     from: id(pick / 8 % 3),
                     id: RequestId(step as u64),
                     oldest_open: RequestId(0),
+                    followed: 0,
                     at: Default::default(),
                     command,
                 };

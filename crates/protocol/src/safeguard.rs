@@ -43,6 +43,8 @@ pub enum Safeguard {
     CommitBeforeReply,
     /// That goes for reads too: a lease confirms nothing.
     ConfirmReads,
+    /// Nobody is told of a removal until every backup has it.
+    RemovalsAwaitEveryBackup,
     /// What an owner has applied in order to seal is not shown to those who clean up.
     SealedOwnersDoNotAnswer,
     /// A retry gets the first verdict.

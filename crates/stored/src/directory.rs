@@ -107,6 +107,23 @@ pub struct Shard {
     /// That of the last which is in neither batch.
     #[prost(message, optional, tag = "19")]
     pub forgotten_frees_until: Option<Stamp>,
+    /// The latest erasures. Format 10 had none, and needs none: no request outlasts an upgrade.
+    #[prost(message, repeated, tag = "20")]
+    pub erasures: Vec<Erasure>,
+    /// No other erasure began after this version of the rules.
+    #[prost(uint64, tag = "21")]
+    pub other_erasures_until: u64,
+}
+
+/// A tenant's last erasure.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct Erasure {
+    /// The hash of the tenant's name.
+    #[prost(fixed64, tag = "1")]
+    pub tenant: u64,
+    /// The version of the operators' rules under which it ran.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
 }
 
 /// One process.

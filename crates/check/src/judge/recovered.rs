@@ -15,13 +15,20 @@ pub(super) struct Recovery<'a> {
     sessions: HashSet<SessionNo>,
     /// When each session's recovered list had surely been freed or replaced.
     ended: HashMap<SessionNo, Micros>,
+    /// The calls that may have changed each of the shard's sessions.
+    changes: HashMap<SessionNo, Vec<&'a Call>>,
 }
 
 impl<'a> Recovery<'a> {
-    pub(super) fn of(record: &Record, loss: &'a Loss) -> Self {
-        let (blocks, put_keys, sessions, ended) = Default::default();
-        let (mut this, mut forks) = (Self { loss, blocks, put_keys, sessions, ended }, Vec::new());
+    pub(super) fn of(record: &'a Record, loss: &'a Loss) -> Self {
+        let (blocks, put_keys, sessions, ended, changes) = Default::default();
+        let (mut this, mut forks) = (Self { loss, blocks, put_keys, sessions, ended, changes }, Vec::new());
         for call in record.calls.iter().filter(|call| call.answer.may_have_landed()) {
+            if let Op::Append { session, .. } | Op::Free { session } | Op::Fork { session, .. } = call.op
+                && loss.slots.contains(&session.slot())
+            {
+                this.changes.entry(session).or_default().push(call);
+            }
             match (&call.op, call.start <= loss.seen) {
                 (Op::Append { session, epoch, at: 0, .. }, _) if epoch.generation >= loss.generation => {
                     this.end(*session, call);
@@ -61,11 +68,27 @@ impl<'a> Recovery<'a> {
             && block.is_none_or(|block| self.blocks.contains(block))
     }
 
-    /// Whether `session` may have had a recovered list during `call`.
-    pub(super) fn may_list(&self, call: &Call, session: SessionNo) -> bool {
+    /// Whether `session` may have had a recovered list during `call`, with `block` at this position.
+    pub(super) fn may_list(&self, call: &Call, session: SessionNo, position: u32, block: BlockNo) -> bool {
         self.loss.since <= call.end
             && self.loss.slots.contains(&session.slot())
             && self.ended.get(&session).is_none_or(|ended| call.start <= *ended)
+            && !self.was_removed(call, session, position, block)
+    }
+
+    /// Whether a free or a truncate of the block was acknowledged before `call`, and nothing may have listed it since.
+    fn was_removed(&self, call: &Call, session: SessionNo, position: u32, block: BlockNo) -> bool {
+        let changes = || self.changes.get(&session).into_iter().flatten().filter(|it| it.start <= call.end);
+        let listings = changes().filter(|it| match &it.op {
+            Op::Append { blocks, .. } => blocks.contains(&block),
+            op => matches!(op, Op::Fork { .. }),
+        });
+        let listed_until = listings.map(|it| if it.answer.is_success() { it.end } else { Micros::MAX }).max();
+        let mut removals = changes().filter(|it| match it.op {
+            Op::Append { at, truncate, .. } => truncate && at <= position,
+            ref op => matches!(op, Op::Free { .. }),
+        });
+        removals.any(|it| it.answer.is_success() && it.end < call.start && listed_until < Some(it.start))
     }
 
     fn end(&mut self, session: SessionNo, call: &Call) {

@@ -175,14 +175,14 @@ impl<'a> Histories<'a> {
     }
 
     /// A block that is found by its key still stands in its session, unless it was put or a fork may have it.
-    /// One that is stale while the session may have a recovered list has stood there once.
+    /// One that is stale while the session may have a recovered list has stood there once, and has not been removed.
     fn add_find(&mut self, call: &'a Call, keys: &[u64], blocks: &[BlockNo]) {
         if let Some((&key, &block)) = keys.iter().zip(blocks).rfind(|(_, block)| !self.put.contains(block))
             && let Some((session, at)) = SessionNo::of_key(key)
             && self.forked.get(&session).is_none_or(|&forked| forked > call.end)
         {
             let is_recovered = matches!(call.answer, Answer::View { stale: true, .. })
-                && self.recoveries.iter().any(|it| it.may_list(call, session));
+                && self.recoveries.iter().any(|it| it.may_list(call, session, at, block));
             let claim = match is_recovered {
                 true => Claim::Once(at as usize, vec![block]),
                 false => Claim::Certain(Step::Holds(at as usize, block)),

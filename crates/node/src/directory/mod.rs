@@ -179,8 +179,6 @@ impl Directory {
     pub(crate) fn update(self: &Rc<Self>, update: Update) {
         let members_changed = !update.members.is_empty() || !update.forgotten.is_empty();
         self.drive(|machine, now| {
-            let tenants = update.rules.into_iter().flat_map(|rules| rules.tenants);
-            tenants.filter(|(_, it)| it.erasures > 0).for_each(|(tenant, _)| machine.note_erased(tenant));
             machine.handle_update(now, update.members, &update.forgotten, &update.shards)
         });
         self.catalog.set_bystander(self.is_ward());
@@ -201,6 +199,7 @@ impl Directory {
         on_reply: impl FnOnce(Reply) -> T + 'static,
     ) -> Result<T> {
         self.await_recovery(slot, deadline).await?;
+        self.limit_removals(slot, &command)?;
         let (sender, receiver) = oneshot::channel();
         // That verdict is all that such a command asks for.
         let is_cancel = matches!(command, Command::Cancel(_));
@@ -213,9 +212,9 @@ impl Directory {
             self.note_round_trip(asked);
             self.note_wait_for(slot, asked);
             return match verdict {
-                Verdict::Cancelled if !is_cancel => {
-                    Err(Error::Unconfirmed("its shard was lost while it was under way".into()))
-                }
+                Verdict::Cancelled if !is_cancel => Err(Error::Unconfirmed(
+                    "its shard was lost, or its tenant erased, while it was under way".into(),
+                )),
                 Verdict::Full => Err(Error::Full(format!(
                     "a shard of the directory lists at most {MAX_ENTRIES} sessions, chunks and links: free some"
                 ))),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::{Error, NodeId, Result, Slot};
+use tensorkeel_protocol::state::Command;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Directory;
@@ -18,6 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// longer for a shard whose owner and a backup both refuse connections.
 const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
+/// Each of these is sent again and again, until the backup has returned or been replaced.
+const MAX_WITHHELD: usize = 256;
 const SUPERSEDED: &str = "the directory drops this node's requests, because it knows of a later life of it";
 
 impl Directory {
@@ -66,6 +69,14 @@ impl Directory {
         Ok(())
     }
 
+    /// Keeps them from piling up behind a backup that is silent and cannot be replaced.
+    pub(super) fn limit_removals(&self, slot: Slot, command: &Command) -> Result<()> {
+        if command.is_removal() && self.machine().withheld_at(slot) >= MAX_WITHHELD {
+            return Err(Error::Unavailable(self.trouble_at(slot)));
+        }
+        Ok(())
+    }
+
     /// Whether a caller that can do without the shard of `slot` should. A takeover is over much sooner.
     pub(crate) fn is_down(&self, slot: Slot) -> bool {
         self.is_stranded(slot) || self.machine().stalled_for(self.clock.now(), slot) >= STALLED_TIMEOUT
@@ -100,6 +111,9 @@ impl Directory {
         let outlook = match self.is_stranded(slot) {
             true => {
                 ": its owner and a backup are down, and it is unavailable until they are back or forgotten"
+            }
+            false if machine.withheld_at(slot) > 0 => {
+                ": a removal waits for a silent backup, or for etcd to replace it"
             }
             false => "",
         };

@@ -42,6 +42,10 @@ pub(super) struct Followed {
     copied: HashSet<KeyId>,
     /// Those of them whose shards did not answer.
     unanswered: HashSet<KeyId>,
+    /// Whether each inherited chunk that has been looked into is known not to have been replaced.
+    vetted: HashMap<ChunkId, bool>,
+    /// The positions of those about which some shard did not answer.
+    doubted: HashSet<usize>,
     /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
     /// Chunks that could not be had from a chain, or were not what the query accepts.
@@ -151,6 +155,10 @@ impl Search<'_> {
     ///
     /// If no shard says, the key is unknown and not absent. A caller that took it for absent would put it again.
     pub(super) async fn confirm_absence(&mut self) -> bool {
+        if self.followed.doubted.contains(&self.len) {
+            self.is_shed = true;
+            return false;
+        }
         let Some(listing) = self.listings.get(&self.len) else { return false };
         if listing.is_current {
             self.is_shed |= listing.chain.is_some_and(|head| self.followed.unanswered.contains(&head));
@@ -242,16 +250,52 @@ impl Search<'_> {
         chain.as_chain().filter(|_| self.prefixes.sessions.lists(&chain, |chunk| chunk.first_key == next))
     }
 
+    /// Finds out which of the inherited chunks of `chain` that the query needs have been replaced. No heir is told of that.
+    async fn vet_inheritance(&mut self, chain: &SessionId, middles: &HashMap<usize, usize>) {
+        let (prefixes, namespace) = (self.prefixes, &self.query.namespace);
+        let (chunks, inherited) = prefixes.sessions.parts_of(chain);
+        let needed = chunks[..inherited].iter().enumerate().filter_map(|(index, chunk)| {
+            Some((chunk.id, self.position_of(chunk.first_key).or_else(|| middles.get(&index).copied())?))
+        });
+        let mut open = HashMap::from_iter(needed.filter(|(id, _)| !self.followed.vetted.contains_key(id)));
+        // Usually the chain that has put them has just been listed too.
+        for head in self.followed.listed.difference(&self.followed.unanswered) {
+            if open.is_empty() {
+                break;
+            }
+            let (listed, first_own) = prefixes.sessions.parts_of(&SessionId::chain(namespace, *head));
+            let standing = listed[first_own..].iter().filter(|chunk| open.remove(&chunk.id).is_some());
+            self.followed.vetted.extend(standing.map(|chunk| (chunk.id, true)));
+        }
+        if open.is_empty() {
+            return;
+        }
+        let replaced =
+            Box::pin(prefixes.replaced(namespace, &chunks[..inherited], Some(self.deadline))).await;
+        for (id, position) in open {
+            self.followed.vetted.insert(id, replaced.as_ref().is_some_and(|all| !all.contains(&id)));
+            self.followed.doubted.extend(replaced.is_none().then_some(position));
+        }
+        replaced.iter().filter(|all| !all.is_empty()).for_each(|all| prefixes.sessions.disinherit(all));
+    }
+
     /// Fetches or describes the chunks of a chain that the query needs, and says which those were.
     async fn request(&mut self, head: KeyId, middles: &[(u32, usize)]) -> Vec<ChunkId> {
         let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
-        let (mut positions, unlinked) = (Vec::new(), prefixes.sessions.unlinked(&chain));
         let chunk_at = |position| prefixes.sessions.look_at(&chain, |copy| Some(copy?.locate(position)?.0));
-        let middles: HashMap<_, _> =
-            middles.iter().filter_map(|&(in_chain, next)| Some((chunk_at(in_chain)?, next))).collect();
+        let by_index = || {
+            HashMap::from_iter(
+                middles.iter().filter_map(|&(in_chain, next)| Some((chunk_at(in_chain)?, next))),
+            )
+        };
+        self.vet_inheritance(&chain, &by_index()).await;
+        self.list_again_if_cleared(head).await;
+        let (mut positions, unlinked, middles) = (Vec::new(), prefixes.sessions.unlinked(&chain), by_index());
         let is_needed = |index, chunk: &ChunkRef| {
             // Another put may have won its key.
-            if unlinked.iter().any(|put| put.chunks.contains(&index)) {
+            if unlinked.iter().any(|put| put.chunks.contains(&index))
+                || self.followed.vetted.get(&chunk.id) == Some(&false)
+            {
                 return false;
             }
             let position = self.position_of(chunk.first_key).or_else(|| middles.get(&index).copied());

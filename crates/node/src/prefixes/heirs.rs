@@ -1,7 +1,7 @@
 //! Gives up the chunks that chains have inherited, once their keys have been stored again.
 //!
 //! A put that replaces a chunk tells the holders of the chunk's own chain, and knows of no heir. So a node that has a chunk
-//! only through an heir asks who owns its key: as soon as that is so, and again from time to time.
+//! only through an heir asks who owns its key: as soon as that is so, and again from time to time. A search asks before it fetches one.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -46,7 +46,7 @@ impl Prefixes {
     /// Returns how many chunks it has asked about.
     async fn check_heir(&self, heir: &SessionId) -> usize {
         let inherited = self.sessions.inheritance(heir);
-        let replaced = self.replaced(&heir.namespace, &inherited).await.unwrap_or_default();
+        let replaced = self.replaced(&heir.namespace, &inherited, None).await.unwrap_or_default();
         if !replaced.is_empty() {
             self.sessions.disinherit(&replaced);
         }
@@ -57,18 +57,32 @@ impl Prefixes {
     ///
     /// Only the first chunk of a put has a link, so the chains of all of them are looked into. A chunk that its own chain
     /// still lists belongs to a put that began at another key, and may be served beside its rival.
-    async fn replaced(&self, namespace: &Namespace, chunks: &[ChunkRef]) -> Option<HashSet<ChunkId>> {
+    ///
+    /// It waits for slow owners and their successors only if it has a `deadline`.
+    pub(super) async fn replaced(
+        &self,
+        namespace: &Namespace,
+        chunks: &[ChunkRef],
+        deadline: Option<Instant>,
+    ) -> Option<HashSet<ChunkId>> {
         let mut owners = HashSet::default();
         for batch in chunks.chunks(MAX_LOOKUP_KEYS) {
             let keys = Vec::from_iter(batch.iter().map(|chunk| chunk.first_key.within(namespace)));
-            for listing in self.look_up(namespace, &keys).await {
-                owners.extend(listing.is_current.then_some(listing.chain)?);
+            for (key, mut listing) in keys.iter().zip(self.look_up(namespace, &keys).await) {
+                if !listing.is_current {
+                    listing = Box::pin(self.insist(namespace, *key, deadline?)).await.ok()?;
+                }
+                owners.extend(listing.chain);
             }
         }
         let (mut listed, mut owned_keys) = (HashSet::default(), HashSet::default());
         for head in owners {
             let chain = SessionId::chain(namespace, head);
-            let record = match self.sessions.peek_record(&chain, Instant::now() + TIMEOUT).await {
+            if self.directory.is_down(chain.slot()) {
+                return None;
+            }
+            let until = deadline.unwrap_or(Instant::now() + TIMEOUT);
+            let record = match self.sessions.peek_record(&chain, until).await {
                 Err(Error::Miss(_)) => continue,
                 record => record.ok()?,
             };

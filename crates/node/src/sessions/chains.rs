@@ -323,6 +323,14 @@ impl Sessions {
         chunks.flatten().unwrap_or_default()
     }
 
+    /// The chunks of the copy of `chain`, and how many of them it has inherited.
+    pub(crate) fn parts_of(&self, chain: &SessionId) -> (Vec<ChunkRef>, usize) {
+        let parts = self.holdings.with_copy(chain, |copy| {
+            (copy.chunks().iter().map(|held| held.chunk).collect(), first_own_chunk(chain, copy))
+        });
+        parts.unwrap_or_default()
+    }
+
     /// The chains that have inherited these chunks let go of them, and fetch them for no engine again.
     pub(crate) fn disinherit(&self, replaced: &HashSet<ChunkId>) {
         self.give_up_within(replaced, first_own_chunk);

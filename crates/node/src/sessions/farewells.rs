@@ -24,6 +24,7 @@ use crate::peer_calls::Calls;
 const AT_ONCE: usize = 64;
 /// A node that gets no answer from a shard in this long is cut off from it. A takeover is over much sooner.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// The asking end.
@@ -99,30 +100,41 @@ impl Sessions {
 
     async fn let_go(self: Rc<Self>, farewell: Farewell, deadline: Instant) -> Result<()> {
         let Some(namespace) = farewell else { return Ok(()) };
-        self.recheck_chains(&namespace, deadline).await
+        let is_concerned = |id: &SessionId| namespace.covers(&id.namespace) && id.as_chain().is_some();
+        self.recheck_copies(is_concerned, deadline).await.map(drop)
     }
 
-    /// Notices have usually left none to ask about.
-    async fn recheck_chains(&self, namespace: &Namespace, deadline: Instant) -> Result<()> {
-        let is_concerned = |id: &SessionId| namespace.covers(&id.namespace) && id.as_chain().is_some();
-        let mut chains = HashSet::from_iter(self.holdings.locks.busy().into_iter().filter(is_concerned));
-        walk(&self.holdings.copies, |id, _| chains.extend(is_concerned(id).then(|| id.clone()))).await;
+    /// Returns whether the directory has confirmed or removed each copy in the namespaces that `scope` contains.
+    pub(crate) async fn recheck_within(&self, scope: &Namespace) -> bool {
+        let is_concerned = |id: &SessionId| scope.contains(&id.namespace);
+        self.recheck_copies(is_concerned, Instant::now() + ROUND_TIMEOUT).await.unwrap_or(false)
+    }
+
+    /// Returns whether every shard has answered. Notices have usually left no copy to ask about.
+    async fn recheck_copies(
+        &self,
+        is_concerned: impl Fn(&SessionId) -> bool,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let mut copies = HashSet::from_iter(self.holdings.locks.busy().into_iter().filter(&is_concerned));
+        walk(&self.holdings.copies, |id, _| copies.extend(is_concerned(id).then(|| id.clone()))).await;
         let unreachable = RefCell::new(HashSet::default());
-        let checks = stream::iter(chains).map(async |chain| {
-            let is_gone = self.role(&chain).is_none() && !self.holdings.locks.is_busy(&chain);
+        let checks = stream::iter(copies).map(async |id| {
+            let is_gone = self.role(&id).is_none() && !self.holdings.locks.is_busy(&id);
             let now = Instant::now();
-            let shard = self.directory.machine().topology().shard_at(chain.slot()).map(|it| it.shard);
+            let shard = self.directory.machine().topology().shard_at(id.slot()).map(|it| it.shard);
             if is_gone || unreachable.borrow().contains(&shard) {
                 return Ok(());
             }
             if now >= deadline {
                 return Err(Error::Unavailable("a node has yet to let go of its blocks".into()));
             }
-            if self.read_reply(&chain, false, deadline.min(now + SHARD_TIMEOUT)).await.is_err() {
+            if self.read_reply(&id, false, deadline.min(now + SHARD_TIMEOUT)).await.is_err() {
                 unreachable.borrow_mut().insert(shard);
             }
             Ok(())
         });
-        checks.buffer_unordered(AT_ONCE).try_collect().await
+        checks.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        Ok(unreachable.take().is_empty())
     }
 }

@@ -334,7 +334,7 @@ mod tests {
                 (SessionId { namespace: Namespace::new("m").unwrap(), name }, RequestId(number));
             let command = Command::Session(session.clone(), SessionOp::Open);
             let reply = state.apply(
-                &Entry { from: me, id, oldest_open: id, at: Default::default(), command },
+                &Entry { from: me, id, oldest_open: id, followed: 0, at: Default::default(), command },
                 &mut |_, _| {},
             );
             copies.borrow_mut().replied(Time::default(), &session, &SessionOp::Open, &reply, Vec::new());

@@ -71,7 +71,7 @@ impl Steering {
     pub(crate) fn start(node: Steered, clock: Clock, config: &Config) -> Self {
         let Steered { links, catalog, store, directory, sessions, moves, prefixes, saves, weights } = node;
         let me = links.id();
-        let rules = Rc::new(Rulebook::new(catalog.clone(), store.clone()));
+        let rules = Rc::new(Rulebook::new(catalog.clone(), directory.clone(), store.clone()));
         let gauges = Rc::new(Gauges {
             meter: RefCell::default(),
             clock,

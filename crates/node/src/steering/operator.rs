@@ -16,7 +16,8 @@ use tensorkeel_core::{
     Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, ShardId, Slot, Stamp,
 };
 use tensorkeel_memory::Arena;
-use tensorkeel_protocol::state::{Command, Origin, Retaining};
+use tensorkeel_protocol::directory as machine;
+use tensorkeel_protocol::state::{Command, Origin, Retaining, ShardState};
 use tokio::time::{Instant, sleep};
 
 use crate::directory::Directory;
@@ -60,6 +61,8 @@ pub(crate) enum Question {
     Remains,
     Heirs(ShardConfig, Namespace),
     AcceptEvictions,
+    /// Have this committed in all the slots of this configuration.
+    Commit(ShardConfig, Box<Command>),
 }
 
 impl Operator {
@@ -127,10 +130,15 @@ impl Operator {
             OperatorRequest::Tenants => self.tenants.list(deadline).await.map(OperatorResponse::Tenants),
             OperatorRequest::Erase(tenant) => {
                 let free_listed = async || match self.list(Some(tenant.root()), deadline).await? {
-                    listed if listed.is_empty() => Ok(None),
+                    listed if listed.is_empty() => {
+                        self.commit_everywhere(Command::Flush, deadline).await.map(|()| None)
+                    }
                     listed => self.drop(tenant.root(), &listed, deadline).await.map(Some),
                 };
-                Box::pin(self.tenants.erase(&tenant, free_listed, deadline))
+                let fence = async |rules| {
+                    self.commit_everywhere(Command::Erase(tenant.clone(), rules), deadline).await
+                };
+                Box::pin(self.tenants.erase(&tenant, fence, free_listed, deadline))
                     .await
                     .map(OperatorResponse::Erased)
             }
@@ -165,6 +173,10 @@ impl Operator {
             Question::Heirs(config, namespace) => {
                 self.directory.commit(config.shard.0, Command::Fence, deadline, drop).await?;
                 self.heirs_here(&config, &namespace)
+            }
+            Question::Commit(config, command) => {
+                self.directory.commit(config.shard.0, *command, deadline, drop).await?;
+                owned_state(&self.directory.machine(), &config).map(|_| OperatorResponse::Done)
             }
             Question::Retain(session, epoch, retaining) => self
                 .sessions
@@ -245,6 +257,11 @@ impl Operator {
         Err(Error::Unavailable(format!("the owner of shard {} does not answer", ShardId(range.first))))
     }
 
+    async fn commit_everywhere(&self, command: Command, deadline: Instant) -> Result<()> {
+        let question = |config| Question::Commit(config, Box::new(command.clone()));
+        self.list_shards(question, |_| Some(Vec::<()>::new()), deadline).await.map(drop)
+    }
+
     /// What it can `take` from each owner's answer to `question`.
     async fn list_shards<T>(
         &self,
@@ -300,10 +317,8 @@ impl Operator {
                 .filter(|member| member.id == node)
                 .map(|member| &member.name)
         };
-        let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
-        let (state, owner) = (directory.state_at(config.shard.0).filter(|_| is_current), name(config.owner));
         let (state, owner) =
-            state.zip(owner).ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
+            (owned_state(&directory, config)?, name(config.owner).ok_or_else(changed_hands)?);
         let sessions = state.sessions_after(wanted.after.clone()).filter(|(id, _)| {
             namespace.is_none_or(|it| it.covers(&id.namespace))
                 && (wanted.first..=wanted.last).contains(&id.slot())
@@ -331,9 +346,7 @@ impl Operator {
 
     fn heirs_here(&self, config: &ShardConfig, namespace: &Namespace) -> Result<OperatorResponse> {
         let directory = self.directory.machine();
-        let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
-        let state = directory.state_at(config.shard.0).filter(|_| is_current);
-        let state = state.ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
+        let state = owned_state(&directory, config)?;
         let chains =
             state.sessions().filter(|(id, _)| id.as_chain().is_some() && namespace.covers(&id.namespace));
         let heirs =
@@ -412,6 +425,7 @@ impl Operator {
             due = self.heirs(namespace, &due, deadline).await.map_err(partly)?;
         }
         // Also if nothing was listed: this may repeat a drop that got no further than its frees.
+        self.commit_everywhere(Command::Flush, deadline).await.map_err(partly)?;
         self.sessions.recheck_everywhere(namespace, deadline).await.map_err(partly)?;
         Ok(listed.iter().filter(|(info, _)| is_named(info)).count() as u64)
     }
@@ -443,6 +457,16 @@ impl Operator {
         let answers = stream::iter(members).map(|node| self.calls.call(node, question.clone(), deadline));
         answers.buffer_unordered(AT_ONCE).filter_map(async |answer| answer?.ok()).collect().await
     }
+}
+
+/// The committed state of a shard, unless it has changed hands or been split since `config`.
+fn owned_state<'a>(directory: &'a machine::Directory, config: &ShardConfig) -> Result<&'a ShardState> {
+    let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
+    directory.state_at(config.shard.0).filter(|_| is_current).ok_or_else(changed_hands)
+}
+
+fn changed_hands() -> Error {
+    Error::Moved("the shard has changed hands".into())
 }
 
 fn named((listed, rest): (Listed, Vec<Unlisted>)) -> OperatorResponse {

@@ -10,11 +10,13 @@ use tensorkeel_core::{Error, Namespace, Result, Tenant, TenantRules};
 use tokio::sync::watch;
 
 use super::migration::MEMORY;
+use crate::directory::Directory;
 use crate::store::Store;
 
 /// Follows the rules, and changes them. Reading them asks nobody.
 pub(crate) struct Rulebook {
     catalog: Catalog,
+    directory: Rc<Directory>,
     store: Rc<Store>,
     /// This node's part of the tenants' quotas, in memory and on the drives.
     shares: RefCell<[BTreeMap<Namespace, u64>; 2]>,
@@ -23,8 +25,8 @@ pub(crate) struct Rulebook {
 }
 
 impl Rulebook {
-    pub(crate) fn new(catalog: Catalog, store: Rc<Store>) -> Self {
-        Self { catalog, store, shares: RefCell::default(), rules: watch::Sender::new(None) }
+    pub(crate) fn new(catalog: Catalog, directory: Rc<Directory>, store: Rc<Store>) -> Self {
+        Self { catalog, directory, store, shares: RefCell::default(), rules: watch::Sender::new(None) }
     }
 
     /// The watch has news. Without a record, its first answer means that there are no rules.
@@ -32,6 +34,14 @@ impl Rulebook {
         let known = self.rules.borrow().as_ref().map(|rules| rules.version);
         if known < Some(rules.as_ref().map_or(0, |rules| rules.version)) {
             let rules = rules.unwrap_or_default();
+            let erased =
+                rules.tenants.iter().filter(|(tenant, it)| it.erasures != self.of_tenant(tenant).erasures);
+            let erased = Vec::from_iter(erased.map(|(tenant, _)| tenant.clone()));
+            self.directory.drive(|machine, _| {
+                machine.note_rules(rules.version, &erased);
+                // A node that starts has no copy.
+                erased.iter().filter(|_| known.is_none()).for_each(|tenant| machine.note_followed(tenant));
+            });
             self.store.set_quotas(&rules.quotas, self.shares.borrow().clone());
             self.rules.send_replace(Some(rules));
             self.store.memory().allow_migration(self.allows(MEMORY));

@@ -18,7 +18,8 @@ use tensorkeel_core::{NodeId, ShardConfig, Slot};
 
 use super::message::{Message, Outbox};
 use super::tail::Tail;
-use crate::state::{Command, Entry, Notice, SessionOp, ShardState, ShardTime};
+use super::withheld::{Scope, Withheld};
+use crate::state::{Command, Entry, Notice, ShardState, ShardTime};
 use crate::{Safeguard, Time};
 
 /// With this many entries waiting for a backup, further requests are refused.
@@ -52,6 +53,7 @@ pub(super) struct Log {
     samples: VecDeque<Slot>,
     /// What it has applied last.
     tail: Tail,
+    withheld: Withheld,
     /// When this configuration was first known to be issued. The shard's time has run since, from that of its cut.
     issued_at: Option<Time>,
     cut_time: ShardTime,
@@ -74,7 +76,7 @@ impl Log {
         let has = if state.size() > large_size { 0 } else { start };
         let follower = |&node| Follower { node, has, sent: start, stood_at: None, caught_up_at: None };
         let followers = config.backups.iter().map(follower).collect();
-        let (entries, commit_time, samples, tail) = Default::default();
+        let (entries, commit_time, samples, tail, withheld) = Default::default();
         Self {
             entries,
             start,
@@ -86,6 +88,7 @@ impl Log {
             requests: 0,
             samples,
             tail,
+            withheld,
             issued_at: None,
             cut_time: state.time(),
         }
@@ -135,10 +138,9 @@ impl Log {
         // A batch of these would not fit into a tail.
         let large_size = out.transfers.large_size();
         let is_heavy = entry.size() > large_size / (2 * BATCH as usize) && state.size() > large_size;
-        // If the other backup alone outlasts a loss, it should not recover what has been freed.
-        let is_free = matches!(entry.command, Command::Session(_, SessionOp::Free(Some(_))));
+        let needs_both = state.removal_by(&entry.command).is_some();
         self.entries.push_back((now, Arc::new(entry)));
-        if is_heavy || is_free {
+        if is_heavy || needs_both {
             self.hedge(config, out);
         } else if !self.followers.is_empty() {
             self.send(config, 0, self.end(), out);
@@ -210,6 +212,7 @@ impl Log {
         out: &mut Outbox,
     ) {
         self.send_committed(config, state, out);
+        self.withheld.tick(out);
         for seat in 0..self.followers.len() {
             let Follower { node, has, stood_at, .. } = self.followers[seat];
             if stood_at == Some(has) && answers(node) {
@@ -226,7 +229,8 @@ impl Log {
         state: &mut ShardState,
         large_size: usize,
     ) -> (Tail, Vec<(NodeId, Notice)>) {
-        let (mut tail, mut notices) = (std::mem::take(&mut self.tail), Vec::new());
+        let mut tail = std::mem::take(&mut self.tail);
+        let mut notices = std::mem::take(&mut self.withheld).into_notices();
         for entry in self.between(state.index(), self.end()) {
             state.apply(entry, &mut |holder, notice| notices.push((holder, notice)));
             tail.record(entry, state, large_size);
@@ -245,13 +249,22 @@ impl Log {
     }
 
     fn commit(&mut self, config: &ShardConfig, state: &mut ShardState, through: u64, out: &mut Outbox) {
-        let mut tail = std::mem::take(&mut self.tail);
+        let (mut tail, mut withheld) = (std::mem::take(&mut self.tail), std::mem::take(&mut self.withheld));
+        withheld.release(self.followers.iter().map(|it| it.has).min().unwrap_or(u64::MAX), out);
         for entry in self.between(state.index(), through.clamp(state.index(), self.end())) {
-            let reply = state.apply(entry, &mut |holder, notice| out.send(holder, Message::Notice(notice)));
-            out.send(entry.from, Message::Reply { id: entry.id, token: config.token, reply });
+            if let Some(slot) = state.removal_by(&entry.command)
+                && Safeguard::RemovalsAwaitEveryBackup.is_on()
+            {
+                withheld.note_removal(slot, state.index() + 1);
+            }
+            let reply = state.apply(entry, &mut |holder, notice| {
+                withheld.send(Scope::Slot(notice.session.slot()), holder, Message::Notice(notice), out)
+            });
+            let reply = Message::Reply { id: entry.id, token: config.token, reply };
+            withheld.send(Scope::of(&entry.command), entry.from, reply, out);
             tail.record(entry, state, out.transfers.large_size());
         }
-        self.tail = tail;
+        (self.tail, self.withheld) = (tail, withheld);
         self.trim(state);
     }
 

@@ -40,6 +40,8 @@ pub enum Message {
         id: RequestId,
         /// See [`Entry::oldest_open`].
         oldest_open: RequestId,
+        /// See [`Entry::followed`].
+        followed: u64,
         /// What is asked.
         command: Command,
     },
@@ -122,6 +124,9 @@ pub enum Message {
     Lacks(ReplicaId, Option<u64>),
     /// In place of `Stage`, while the other backup gets the cut: begin with nothing, and catch up once it is issued.
     StageBare(ShardConfig),
+
+    /// From an owner: this request has committed, and its reply waits for a backup. The shard answers others.
+    Withheld(RequestId),
 }
 
 /// What a directory needs its driver to do.

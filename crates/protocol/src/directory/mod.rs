@@ -20,6 +20,7 @@ mod succession;
 mod tail;
 mod topology;
 mod transfers;
+mod withheld;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -40,7 +41,7 @@ pub use requester::Doubt;
 use requester::Requester;
 use succession::Succession;
 pub use tail::Tail;
-use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
+use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot, Tenant};
 pub use topology::Topology;
 pub use transfers::{Part, Subject, TransferId};
 
@@ -162,9 +163,25 @@ impl Directory {
         self.out.transfers.piece_size = chunks;
     }
 
-    /// An erasure of `tenant` has begun at some time. This must come before the news of any later death.
-    pub fn note_erased(&mut self, tenant: tensorkeel_core::Tenant) {
-        self.topology.erased.insert(tenant);
+    /// The operators' rules have come to `version`, and tell of new erasures of these tenants.
+    ///
+    /// This must come before the news of any later death.
+    pub fn note_rules(&mut self, version: u64, erased: &[Tenant]) {
+        self.requester.rules = version;
+        for tenant in erased {
+            self.requester.erased.insert(tenant.to_string());
+            self.topology.last_erasure = version;
+        }
+    }
+
+    /// This node has nothing left of what `tenant` had before its last erasure, so shards may take its writes again.
+    pub fn note_followed(&mut self, tenant: &Tenant) {
+        self.requester.erased.remove(tenant.as_str());
+    }
+
+    /// Whether this node has followed every erasure of `tenant` that it has heard of.
+    pub fn has_followed(&self, tenant: &Tenant) -> bool {
+        !self.requester.erased.contains(tenant.as_str())
     }
 
     /// Whether a large state is on its way to or from this node.
@@ -407,6 +424,11 @@ impl Directory {
         self.requester.stalled_for(now, &self.topology, slot)
     }
 
+    /// How many of this node's requests to the shard of `slot` wait only for a backup to hear of a removal.
+    pub fn withheld_at(&self, slot: Slot) -> usize {
+        self.topology.shard_at(slot).map_or(0, |config| self.requester.withheld_in(config))
+    }
+
     /// The shards that this node owns.
     pub fn owned(&self) -> impl Iterator<Item = OwnedShard> {
         self.replicas.issued(&self.topology).filter_map(|replica| {
@@ -475,9 +497,9 @@ impl Directory {
 
     fn route(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
-            Message::Request { replica, id, oldest_open, command } => {
+            Message::Request { replica, id, oldest_open, followed, command } => {
                 self.compare_notes(now, from, replica);
-                let entry = Entry { from, id, oldest_open, at: ShardTime::default(), command };
+                let entry = Entry { from, id, oldest_open, followed, at: ShardTime::default(), command };
                 if !self.replicas.request(now, replica, entry, &self.leases, &mut self.out) {
                     self.out.send(from, Message::Refused(id));
                 }
@@ -486,6 +508,7 @@ impl Directory {
                 self.requester.replied(now, &self.topology, id, token, reply, &mut self.out)
             }
             Message::Refused(id) => self.requester.refused(now, id),
+            Message::Withheld(id) => self.requester.withheld(id),
             Message::Notice(notice) => self.out.act(Action::Notice(notice)),
             Message::Locate(slot, known) => {
                 if let Some(config) = self.topology.shard_at(slot).filter(|it| it.token.epoch > known) {

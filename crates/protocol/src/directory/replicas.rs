@@ -88,7 +88,7 @@ impl Replicas {
 
     /// Stages a backup that has applied nothing. To the rest of the protocol it has only fallen behind.
     pub(super) fn stage_bare(&mut self, config: ShardConfig, topology: &Topology, out: &mut Outbox) {
-        let (id, state) = (ReplicaId::from(&config), ShardState::empty(config.token.generation));
+        let (id, state) = (ReplicaId::from(&config), ShardState::bare(config.token.generation));
         self.stage(config, state, topology, out);
         self.replicas.entry(id).and_modify(|replica| replica.is_bare = replica.state.index() == 0);
     }

@@ -36,6 +36,10 @@ pub(super) struct Requester {
     stalls: BTreeMap<ShardId, Stall>,
     /// A shard has dropped an open request as stale, so it knows of another life of this node.
     pub(super) is_superseded: bool,
+    /// The version of the operators' rules.
+    pub(super) rules: u64,
+    /// The tenants whose erasures this node has heard of and has yet to follow.
+    pub(super) erased: BTreeSet<String>,
 }
 
 /// What can be said of a request when its caller gives up.
@@ -53,12 +57,16 @@ struct Request {
     command: Command,
     /// When it was submitted, or when its shard last ended a stall by answering another request.
     waits_since: Time,
+    /// See [`crate::state::Entry::followed`].
+    followed: u64,
     /// When it was last sent, unless that copy is known to have come to nothing.
     in_flight_since: Option<Time>,
     /// It is not repeated before this, unless its shard changes hands.
     held_until: Time,
     /// A refusal speaks only for one copy: another may have been logged, or duplicated on the way.
     ever_sent: bool,
+    /// See [`Message::Withheld`].
+    is_withheld: bool,
     /// The only generation in which it may take effect: the first whose owner it may have reached.
     generation: Option<u32>,
 }
@@ -73,8 +81,18 @@ struct Stall {
 
 impl Requester {
     pub(super) fn new(term: Duration) -> Self {
-        let (last_id, open, by_slot, stalls) = Default::default();
-        Self { term, patience: Patience::new(term), last_id, open, by_slot, stalls, is_superseded: false }
+        let (last_id, open, by_slot, stalls, rules, erased) = Default::default();
+        Self {
+            term,
+            patience: Patience::new(term),
+            last_id,
+            open,
+            by_slot,
+            stalls,
+            is_superseded: false,
+            rules,
+            erased,
+        }
     }
 
     pub(super) fn submit(
@@ -87,13 +105,16 @@ impl Requester {
     ) -> RequestId {
         self.last_id.0 += 1;
         let id = self.last_id;
+        let has_followed = command.writing_tenant().is_some_and(|tenant| !self.erased.contains(tenant));
         let request = Request {
             slot,
             command,
             waits_since: now,
+            followed: if has_followed { self.rules } else { 0 },
             in_flight_since: None,
             held_until: now,
             ever_sent: false,
+            is_withheld: false,
             generation: None,
         };
         self.open.insert(id, request);
@@ -123,7 +144,8 @@ impl Requester {
 
     /// For how long the shard of `slot` has kept this node waiting.
     pub(super) fn stalled_for(&self, now: Time, topology: &Topology, slot: Slot) -> Duration {
-        let oldest = topology.shard_at(slot).and_then(|config| self.open_in(config).min());
+        let counts = |id: &RequestId| !self.open[id].is_withheld || self.open[id].slot == slot;
+        let oldest = topology.shard_at(slot).and_then(|config| self.open_in(config).filter(counts).min());
         oldest.map_or(Duration::ZERO, |id| now.since(self.open[&id].waits_since))
     }
 
@@ -168,6 +190,14 @@ impl Requester {
             request.in_flight_since = None;
             request.ever_sent &= Safeguard::DoubtAfterRefusal.is_on();
         }
+    }
+
+    pub(super) fn withheld(&mut self, id: RequestId) {
+        self.open.entry(id).and_modify(|request| request.is_withheld = true);
+    }
+
+    pub(super) fn withheld_in(&self, config: &ShardConfig) -> usize {
+        self.open_in(config).filter(|id| self.open[id].is_withheld).count()
     }
 
     /// Whatever was on its way to or from `peer` may be lost.
@@ -253,8 +283,11 @@ impl Requester {
             }
             request.in_flight_since = Some(now);
             request.ever_sent = true;
-            let command = request.command.clone();
-            out.send(config.owner, Message::Request { replica: config.into(), id, oldest_open, command });
+            let (followed, command) = (request.followed, request.command.clone());
+            out.send(
+                config.owner,
+                Message::Request { replica: config.into(), id, oldest_open, followed, command },
+            );
         }
     }
 

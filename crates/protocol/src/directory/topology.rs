@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use tensorkeel_core::{Incarnation, Member, NodeId, NodeKey, ShardConfig, ShardId, Slot, Tenant};
+use tensorkeel_core::{Incarnation, Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 
 use super::ReplicaId;
 
@@ -30,8 +30,8 @@ pub struct Topology {
     is_complete: bool,
     /// Until it is founded, who makes the shards in a large cluster.
     founders: BTreeSet<NodeKey>,
-    /// The tenants of which an erasure has ever begun.
-    pub(super) erased: BTreeSet<Tenant>,
+    /// The version of the operators' rules that last told of an erasure.
+    pub(super) last_erasure: u64,
 }
 
 impl Topology {

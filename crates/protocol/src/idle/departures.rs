@@ -60,8 +60,10 @@ mod tests {
         let [stays, left, named, reader] = members.map(|it| it.id);
         let apply = |state: &mut ShardState, from, command| {
             let id = RequestId(state.index());
-            state
-                .apply(&Entry { from, id, oldest_open: id, at: Default::default(), command }, &mut |_, _| ());
+            state.apply(
+                &Entry { from, id, oldest_open: id, followed: 0, at: Default::default(), command },
+                &mut |_, _| (),
+            );
         };
         let session =
             SessionId { name: Name::new("agent").unwrap(), namespace: Namespace::new("model").unwrap() };

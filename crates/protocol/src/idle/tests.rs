@@ -159,7 +159,7 @@ fn a_recovered_list_goes_after_its_time_however_much_it_is_used() {
     world.retain(&lost, Retention::Pinned);
     world.run(500);
     let (id, shard) = (lost.recovered(), shard_of(&lost));
-    world.shards[shard].state = world.shards[shard].state.recovered(2, &Default::default());
+    world.shards[shard].state = world.shards[shard].state.recovered(2);
     world.take_over(shard);
 
     for _ in 0..RECOVERED_FOR.as_secs() {
@@ -181,7 +181,7 @@ fn a_record_is_looked_at_if_its_home_s_death_was_known_before_it_or_a_holder_s_i
     let mut is_looked_at_after = |from: Member, head, op| {
         let (now, at, id) = (Time::default(), ShardTime::default(), RequestId(state.index() + 1));
         let command = Command::Session(SessionId::chain(&Namespace::new("m").unwrap(), KeyId(head)), op);
-        state.apply(&Entry { from: from.id, id, oldest_open: id, at, command }, &mut |_, _| {});
+        state.apply(&Entry { from: from.id, id, oldest_open: id, followed: 0, at, command }, &mut |_, _| {});
         topology.learn_member(from);
         let mut pass = collector.begin_pass(now, (&state, at), TICK, &BTreeMap::new());
         state.sessions().for_each(|(id, record)| collector.visit(&mut pass, &topology, id, record));
@@ -485,7 +485,10 @@ impl World {
         let Shard { state, time, .. } = &mut self.shards[shard];
         let id = RequestId(state.index() + 1);
         state
-            .apply(&Entry { from: self.nodes[0], id, oldest_open: id, at: *time, command }, &mut |_, _| {})
+            .apply(
+                &Entry { from: self.nodes[0], id, oldest_open: id, followed: 0, at: *time, command },
+                &mut |_, _| {},
+            )
             .verdict
     }
 

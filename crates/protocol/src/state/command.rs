@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp, Tenant};
 
 use super::{
     Anchor, ChunkKeys, Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses,
@@ -19,6 +19,8 @@ pub struct Entry {
     pub id: RequestId,
     /// The requester has the verdicts of all its requests to this shard before this one.
     pub oldest_open: RequestId,
+    /// The requester had followed the erasures of the command's tenant up to this version of the operators' rules.
+    pub followed: u64,
     /// When the owner logged it.
     pub at: ShardTime,
     /// What was asked.
@@ -51,6 +53,10 @@ pub enum Command {
     Describe(SessionId, ChunkKeys),
     /// Drops the receipts of these processes and of their earlier lives. Their hosts have left for good.
     Forget(Vec<NodeId>),
+    /// Changes nothing. It is answered once no loss of the shard can undo an earlier removal.
+    Flush,
+    /// Cancels this tenant's later writes, unless their senders have [followed](Entry::followed) the rules of this version.
+    Erase(Tenant, u64),
 }
 
 /// How a new chain has come by what it inherits.
@@ -71,19 +77,36 @@ impl Command {
                 | Self::Used(_)
                 | Self::Describe(..)
                 | Self::Forget(_)
+                | Self::Flush
+                | Self::Erase(..)
         )
     }
 
     /// What to send in its place once its caller has given up.
     pub fn cancellation(&self) -> Self {
+        Self::Cancel(self.session().cloned())
+    }
+
+    /// Whether it asks for a free or a truncate.
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Self::Session(_, op) | Self::Keyed(_, op, _) if op.frees() || matches!(op, SessionOp::Append { truncate: true, .. }))
+    }
+
+    /// The tenant for which it may list blocks, or open a session that can.
+    pub(crate) fn writing_tenant(&self) -> Option<&str> {
         match self {
-            Self::Session(id, _) | Self::Keyed(id, ..) | Self::Branch(id, ..) => {
-                Self::Cancel(Some(id.clone()))
-            }
-            Self::Link(..) | Self::Fence | Self::Used(_) | Self::Describe(..) | Self::Forget(_) => {
-                Self::Cancel(None)
-            }
-            Self::Cancel(_) => self.clone(),
+            Self::Session(id, op) | Self::Keyed(id, op, _) if op.is_use() => id.namespace.tenant(),
+            Self::Branch(id, ..) => id.namespace.tenant(),
+            _ => None,
+        }
+    }
+
+    /// The session that its reply tells of.
+    pub(crate) fn session(&self) -> Option<&SessionId> {
+        match self {
+            Self::Session(id, _) | Self::Keyed(id, ..) | Self::Branch(id, ..) => Some(id),
+            Self::Cancel(id) => id.as_ref(),
+            _ => None,
         }
     }
 }
@@ -265,7 +288,7 @@ pub enum Verdict {
     Conflict,
     /// A move holds off appends for a moment.
     Frozen,
-    /// Its sender withdrew it before it had landed in this generation.
+    /// Its sender withdrew it before it had landed in this generation, or had yet to follow an erasure.
     Cancelled,
     /// It was dropped, because its sender has a later life or has had the verdict. Whether an earlier copy landed is
     /// not known, so this is never passed on as an answer.

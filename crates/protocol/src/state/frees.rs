@@ -32,6 +32,11 @@ pub(super) struct Frees {
 }
 
 impl Frees {
+    /// Any name may have been freed before `position`.
+    pub(super) fn unknown_until(position: Stamp) -> Self {
+        Self { recent_until: position, earlier_until: position, forgotten_until: position, ..Self::default() }
+    }
+
     /// Whether `id` may have been freed after the position `after`.
     pub(super) fn may_have_freed(&self, id: &SessionId, after: Stamp) -> bool {
         let name = id.hash_key();

@@ -244,8 +244,10 @@ mod tests {
                 }),
             };
             let (from, id) = (NodeId { key: NodeKey(1), incarnation: Incarnation(1) }, RequestId(step));
-            state
-                .apply(&Entry { from, id, oldest_open: id, at: Default::default(), command }, &mut |_, _| ());
+            state.apply(
+                &Entry { from, id, oldest_open: id, followed: 0, at: Default::default(), command },
+                &mut |_, _| (),
+            );
             if pick(4, 8) > 0 {
                 continue;
             }

@@ -5,6 +5,7 @@
 
 mod attachment;
 mod command;
+mod erasures;
 mod frees;
 mod keys;
 mod known;
@@ -22,12 +23,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
+use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Slot, Stamp};
 
 pub use attachment::{Anchor, AttachedTo, Ending, PutFor, ended_until};
 pub use command::{
     Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, Retaining, SessionOp, Verdict,
 };
+use erasures::Erasures;
 use frees::Frees;
 pub use keys::{ChunkKeys, Fingerprint, Hint, Keys, Place};
 pub use known::KnownChunks;
@@ -59,6 +61,7 @@ pub struct ShardState {
     links: Links,
     receipts: Receipts,
     frees: Frees,
+    erasures: Erasures,
 }
 
 impl ShardState {
@@ -73,6 +76,7 @@ impl ShardState {
             links: Links::default(),
             receipts: Receipts::default(),
             frees: Frees::default(),
+            erasures: Erasures::default(),
         }
     }
 
@@ -140,8 +144,28 @@ impl ShardState {
         self.time
     }
 
+    /// The slot in which `command` may end a session or take blocks from one, if it is applied next.
+    pub(crate) fn removal_by(&self, command: &Command) -> Option<Slot> {
+        let (Command::Session(id, op) | Command::Keyed(id, op, _)) = command else { return None };
+        let removes = match op {
+            // Without a record it still ends the name's recovered list, and what was put for it.
+            SessionOp::Free(None) => self.sessions.get(id).is_none(),
+            SessionOp::Append { at, truncate: true, .. } => {
+                self.sessions.get(id).is_some_and(|record| *at < record.len)
+            }
+            _ => op.frees(),
+        };
+        let ends_recovered_list =
+            || op.begins_list() && !id.is_reserved() && self.sessions.get(&id.recovered()).is_some();
+        (removes || ends_recovered_list()).then(|| id.slot())
+    }
+
     /// Applies the next entry. What holders should hear of it goes to `notify`.
     pub fn apply(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Reply {
+        if entry.command.writing_tenant().is_some_and(|tenant| entry.followed < self.erasures.last_of(tenant))
+        {
+            return self.apply(&Entry { command: entry.command.cancellation(), ..*entry }, notify);
+        }
         self.stamp.index += 1;
         self.time = self.time.max(entry.at);
         self.frees.expire(self.time);
@@ -259,7 +283,11 @@ impl ShardState {
                 Verdict::Applied
             }
             Command::Cancel(_) => Verdict::Cancelled,
-            Command::Describe(..) => Verdict::Applied,
+            Command::Describe(..) | Command::Flush => Verdict::Applied,
+            Command::Erase(tenant, version) => {
+                self.erasures.insert(tenant.as_str(), *version);
+                Verdict::Applied
+            }
             Command::Branch(.., branching, _) if branching.since < self.fence => Verdict::Superseded,
             Command::Branch(id, chunks, branching, _) => {
                 let (op, is_new) = (SessionOp::Create(chunks.clone()), self.sessions.get(id).is_none());
@@ -309,6 +337,7 @@ impl ShardState {
             links: self.links.part_for(config),
             receipts: self.receipts.clone(),
             frees: self.frees.clone(),
+            erasures: self.erasures.clone(),
         }
     }
 }

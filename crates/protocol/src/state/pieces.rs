@@ -50,6 +50,7 @@ impl ShardState {
             time: self.time,
             receipts: self.receipts.clone(),
             frees: self.frees.clone(),
+            erasures: self.erasures.clone(),
             ..Self::empty(0)
         };
         (

@@ -24,6 +24,7 @@ pub(super) struct Receipts {
 pub(super) struct Account {
     pub(super) incarnation: Incarnation,
     pub(super) floor: RequestId,
+    /// In the order of their ids. They are many while one request stays unanswered.
     pub(super) verdicts: SmallVec<[(RequestId, Verdict); 1]>,
 }
 
@@ -38,7 +39,8 @@ impl Receipts {
                 Some(Verdict::Stale)
             }
             Ordering::Equal => {
-                account.verdicts.iter().find(|(id, _)| *id == entry.id).map(|(_, verdict)| *verdict)
+                let place = account.verdicts.binary_search_by_key(&entry.id, |(id, _)| *id).ok()?;
+                Some(account.verdicts[place].1)
             }
         }
     }
@@ -86,7 +88,8 @@ impl Receipts {
         }
         let floor = account.floor.max(entry.oldest_open);
         account.floor = floor;
-        account.verdicts.retain(|(id, _)| *id >= floor);
-        account.verdicts.push((entry.id, verdict));
+        account.verdicts.drain(..account.verdicts.partition_point(|(id, _)| *id < floor));
+        let place = account.verdicts.partition_point(|(id, _)| *id < entry.id);
+        account.verdicts.insert(place, (entry.id, verdict));
     }
 }

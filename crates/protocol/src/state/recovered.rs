@@ -1,26 +1,43 @@
 //! What a shard begins with after the loss of its owner and a backup: the other backup's records, none of them confirmed.
 //!
-//! That backup may lack acknowledged appends, truncates and frees. So no session goes on under its name: its list moves to
+//! That backup has every acknowledged removal, but may lack appends. So no session goes on under its name: its list moves to
 //! a reserved one, where only a search by keys finds it. A chain keeps its name, since that is how it is found. Hits on
 //! either are marked stale. Each record ends once it is adopted or freed, or after [`RECOVERED_FOR`].
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{SessionId, Stamp, Tenant};
+use tensorkeel_core::{SessionId, Stamp};
 
-use super::{Holder, Session, SessionOp, ShardState, ShardTime};
+use super::{Erasures, Frees, Holder, Session, SessionOp, ShardState, ShardTime};
 
-/// Most conversations that go on at all have a turn within this time. It also bounds how long a missed free is undone.
+/// Most conversations that go on at all have a turn within this time.
 pub const RECOVERED_FOR: Duration = Duration::from_secs(3600);
 
 impl ShardState {
-    /// The state with which `generation` begins, if this is all that is left of the one before.
+    /// The state with which `generation` begins after a loss, if nothing but `left` is left of the one before.
     ///
-    /// Links are left out, since the holders of their chains claim them again. So are the tenants that have ever been
-    /// `erased`, since nothing tells whether this state has seen that.
-    pub fn recovered(&self, generation: u32, erased: &BTreeSet<Tenant>) -> Self {
+    /// Any tenant may have been erased under the operators' `rules` of this version.
+    pub(crate) fn after_loss(left: Option<&Self>, generation: u32, rules: u64) -> Self {
+        let next = match left {
+            Some(state) => state.recovered(generation),
+            None => Self {
+                frees: Frees::unknown_until(Stamp { generation, index: 0 }),
+                ..Self::empty(generation)
+            },
+        };
+        Self { erasures: Erasures::unknown_until(rules), ..next }
+    }
+
+    /// The state of a backup that has yet to be sent any. It knows of no free of its generation.
+    pub(crate) fn bare(generation: u32) -> Self {
+        Self { frees: Frees::unknown_until(Stamp { generation, index: u64::MAX }), ..Self::empty(generation) }
+    }
+
+    /// What `generation` recovers, if this is all that is left of the one before.
+    ///
+    /// Links are left out, since the holders of their chains claim them again.
+    pub fn recovered(&self, generation: u32) -> Self {
         // A replica that has applied no entry counts as having no contents.
         let stamp = Stamp { generation, index: 1 };
         let mut next = Self {
@@ -32,10 +49,6 @@ impl ShardState {
             ..Self::empty(generation)
         };
         for (id, record) in self.sessions().filter(|(_, record)| record.len > 0) {
-            if Tenant::of(&id.namespace).is_some_and(|tenant| erased.contains(&tenant)) {
-                id.as_chain().into_iter().for_each(|chain| next.keys.truncate(chain, 0));
-                continue;
-            }
             let name = if id.is_reserved() { id.clone() } else { id.recovered() };
             // Two names may have one hash.
             if next.session(&name).is_none() {

@@ -26,8 +26,14 @@ impl Shard {
     }
 
     fn apply(&mut self, from: NodeId, id: u64, command: Command) -> Reply {
-        let entry =
-            Entry { from, id: RequestId(id), oldest_open: RequestId(id), at: Default::default(), command };
+        let entry = Entry {
+            from,
+            id: RequestId(id),
+            oldest_open: RequestId(id),
+            followed: 0,
+            at: Default::default(),
+            command,
+        };
         self.state.apply(&entry, &mut |node, _| self.notified.push(node))
     }
 
@@ -255,5 +261,28 @@ fn an_open_leaves_out_only_chunks_that_its_sender_knows_exactly() {
         reply.restore(known.to_vec());
         assert_eq!(reply.session.as_ref(), shard.state.session(&session()));
         assert!(reply.handle_for(B).is_some());
+    }
+}
+
+#[test]
+fn an_erasure_cancels_the_writes_of_nodes_that_are_behind_however_many_others_follow_it() {
+    let (mut shard, _) = Shard::with_session(&[]);
+    let tenant = |number: u64| tensorkeel_core::Tenant::new(&format!("t{number}")).unwrap();
+    let opens = |state: &ShardState, number, followed| {
+        let namespace = tenant(number).namespace(&session().namespace).unwrap();
+        let (command, id) =
+            (Command::Session(SessionId { namespace, ..session() }, SessionOp::Open), RequestId(9));
+        let entry = Entry { from: A, id, oldest_open: id, followed, at: Default::default(), command };
+        state.clone().into_pieces().0.apply(&entry, &mut |_, _| ()).verdict == Verdict::Applied
+    };
+
+    shard.apply(B, 1, Command::Erase(tenant(5), 5));
+    assert!(!opens(&shard.state, 5, 4) && opens(&shard.state, 5, 5) && opens(&shard.state, 1, 0));
+
+    let last = 3 * erasures::REMEMBERED_TENANTS as u64;
+    (6..=last).for_each(|number| _ = shard.apply(B, 1, Command::Erase(tenant(number), number)));
+    assert_eq!(shard.state.erasures.by_tenant.len(), erasures::REMEMBERED_TENANTS);
+    for state in [&shard.state, &ShardState::after_loss(None, 2, last)] {
+        assert!((5..=last).all(|number| !opens(state, number, number - 1) && opens(state, number, last)));
     }
 }

@@ -79,15 +79,8 @@ impl History {
         let asked = request.asked;
         for earlier in record.requests.values() {
             let Some((_, answer)) = earlier.answer.as_ref().filter(|(at, _)| *at < asked) else { continue };
-            // The backup from which a chain is recovered may have missed its free.
-            let generation = reply.as_of.generation;
-            let recovered =
-                record.recovered.get(&generation).filter(|_| generation > answer.as_of.generation);
-            let was_freed = |listed| {
-                !recovered.is_some_and(|it| it.has_incarnation(listed))
-                    && answer.verdict == Verdict::Applied
-                    && earlier.op == SessionOp::Free(Some(listed))
-            };
+            let was_freed =
+                |listed| answer.verdict == Verdict::Applied && earlier.op == SessionOp::Free(Some(listed));
             Promise::Freed.require(
                 !reply.session.as_ref().is_some_and(|listed| was_freed(listed.incarnation)),
                 || format!("{from:?} was given {session} after {:?} had freed it", earlier.from),
@@ -102,7 +95,7 @@ impl History {
         Ok(())
     }
 
-    /// A new generation may have no session under its own name, and no record that counts as confirmed or lasts for ever.
+    /// A new generation may have no session under its own name, and no record that was freed, counts as confirmed or lasts for ever.
     pub(super) fn began_with(&mut self, state: &ShardState) -> Result<(), Violation> {
         let generation = state.stamp().generation;
         for (id, session) in state.sessions() {
@@ -118,7 +111,15 @@ impl History {
             let is_renamed = session.incarnation.generation == generation - 1;
             let named =
                 self.sessions.keys().find(|it| is_renamed && !it.is_reserved() && it.recovered() == *id);
-            self.sessions.entry(named.unwrap_or(id).clone()).or_default().kept.insert(generation - 1, list);
+            let source = self.sessions.entry(named.unwrap_or(id).clone()).or_default();
+            let has_freed = |request: &Request| {
+                request.op == SessionOp::Free(Some(session.incarnation))
+                    && request.answer.as_ref().is_some_and(|(_, reply)| reply.verdict == Verdict::Applied)
+            };
+            Promise::Freed.require(!source.requests.values().any(has_freed), || {
+                format!("{id} was recovered after its free had been acknowledged")
+            })?;
+            source.kept.insert(generation - 1, list);
         }
         Ok(())
     }
@@ -185,7 +186,7 @@ mod tests {
         let (mut state, mut history) = (ShardState::empty(1), History::default());
         history.asked(from, id, name, &op);
         let command = Command::Session(name.clone(), op);
-        let entry = Entry { from, id, oldest_open: id, at: Default::default(), command };
+        let entry = Entry { from, id, oldest_open: id, followed: 0, at: Default::default(), command };
         history.answered(from, id, &state.apply(&entry, &mut |_, _| ())).unwrap();
         (state, history)
     }
@@ -196,10 +197,10 @@ mod tests {
             [(0, &[1, 2][..], true), (0, &[1, 3], false), (0, &[1], false), (1, &[1, 2], false)]
         {
             let (_, mut history) = created(&session(0), &[1, 2]);
-            let recovered = created(&session(number), chunks).0.recovered(2, &BTreeSet::new());
+            let recovered = created(&session(number), chunks).0.recovered(2);
 
             history.began_with(&recovered).unwrap();
-            history.began_with(&recovered.recovered(3, &BTreeSet::new())).unwrap();
+            history.began_with(&recovered.recovered(3)).unwrap();
 
             assert_eq!(history.check().is_ok(), is_right, "{number} with {chunks:?}");
         }

@@ -24,6 +24,7 @@ pub(super) fn check(
         from: config.owner,
         id: RequestId::default(),
         oldest_open: RequestId::default(),
+        followed: 0,
         at: Default::default(),
         command,
     };

@@ -135,10 +135,6 @@ impl Reference {
         is_same && live.home == kept.home && live.blocks == kept.blocks
     }
 
-    pub(super) fn has_incarnation(&self, incarnation: Stamp) -> bool {
-        self.session.as_ref().is_some_and(|live| live.incarnation == Label::Is(incarnation))
-    }
-
     /// Whether `listed` is the session as it stands.
     pub(super) fn matches(&mut self, listed: Option<&Session>) -> bool {
         let (Some(live), Some(listed)) = (&mut self.session, listed) else {

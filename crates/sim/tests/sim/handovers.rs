@@ -186,12 +186,27 @@ fn a_stall_of_every_node_at_once_costs_no_takeover() {
 fn without_the_store_everything_but_a_handover_goes_on() {
     let mut story = Story::begin();
     story.sim.stop_store(LONG);
+    story.sim.run_for(LONG / 2);
+
+    story.append(story.home);
+    story.expect_all(story.bystander, Call::Move);
+    story.expect_all(story.home, Call::Read);
+    assert_eq!(story.call(story.home, Call::Free), Outcome::Done(Vec::new()));
+    story.end();
+}
+
+#[test]
+fn without_the_store_and_a_backup_only_a_removal_waits() {
+    let mut story = Story::begin();
+    story.sim.stop_store(LONG);
     story.sim.crash(story.backups[0], Crash::Kill);
     story.sim.run_for(LONG / 2);
 
     story.append(story.home);
     story.expect_all(story.bystander, Call::Move);
     story.expect_all(story.home, Call::Read);
+    assert_eq!(story.call(story.home, Call::Free), Outcome::Unconfirmed);
+    story.sim.run_for(LONG);
     assert_eq!(story.call(story.home, Call::Free), Outcome::Done(Vec::new()));
     story.end();
 }

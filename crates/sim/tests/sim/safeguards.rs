@@ -55,6 +55,7 @@ without! {
     saying_rejected_after_one_refusal: DoubtAfterRefusal breaks Linearizable,
     exposing_an_entry_before_it_commits: CommitBeforeReply breaks Fenced,
     reading_by_the_lease_alone: ConfirmReads breaks Fenced,
+    acknowledging_a_free_that_one_backup_lacks: RemovalsAwaitEveryBackup breaks Freed,
     executing_a_retry_again: Receipts breaks Linearizable,
     executing_a_late_duplicate: ReceiptFloor breaks Linearizable,
     appending_with_any_handle: AppendNamesEpoch breaks Linearizable,

@@ -15,7 +15,16 @@ const OF_CHAIN: usize = 2;
 
 /// A cluster, a session's name, and the numbers of two blocks.
 async fn begin() -> Result<(Sim, String, Range<u64>)> {
-    let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
+    begin_among(5).await
+}
+
+/// Neither shard then has host 4 or the other's owner as a backup. Without etcd, its frees would wait for those.
+async fn begin_with_separate_groups() -> Result<(Sim, String, Range<u64>)> {
+    begin_among(7).await
+}
+
+async fn begin_among(hosts: usize) -> Result<(Sim, String, Range<u64>)> {
+    let sim = Sim::start(Shape::in_memory(hosts).arg("--spare-copies=never")).await;
     let name = name_owned_by(&sim, OF_SESSION).await?;
     let first = number_owned_by(&sim, OF_CHAIN).await?;
     Ok((sim, name, first..first + 2))
@@ -164,7 +173,7 @@ fn a_free_whose_answer_is_lost_takes_its_own_blocks_and_none_of_the_next_session
 #[test]
 fn a_free_that_is_held_up_takes_what_was_put_again_by_a_host_that_could_not_say_for_whom() {
     story(async || {
-        let (sim, name, numbers) = begin().await?;
+        let (sim, name, numbers) = begin_with_separate_groups().await?;
         let freer = sim.cache(0);
         freer.open(&name).await?;
         put_for(&freer, &name, &numbers).await?;
@@ -206,7 +215,7 @@ fn blocks_whose_host_died_before_it_could_link_them_are_bound_to_their_session_a
 }
 
 async fn free_without_a_link(is_asked: bool) -> Result<()> {
-    let (sim, name, numbers) = begin().await?;
+    let (sim, name, numbers) = begin_with_separate_groups().await?;
     // So it knows which session it puts for.
     sim.cache(4).open(&name).await?;
     put_without_a_link(&sim, &name, &numbers).await?;
@@ -234,7 +243,7 @@ fn blocks_without_a_link_that_are_bound_are_not_served_after_the_free_and_go_by_
 
 /// The chain's shard is down meanwhile, for `outage_s` seconds.
 async fn free_and_reuse_before_they_are_bound(is_asked: bool, outage_s: u64) -> Result<()> {
-    let (sim, name, numbers) = begin().await?;
+    let (sim, name, numbers) = begin_with_separate_groups().await?;
     sim.cache(OF_SESSION).open(&name).await?;
     put_without_a_link(&sim, &name, &numbers).await?;
     sim.pause(OF_CHAIN);

@@ -15,6 +15,7 @@ mod gray;
 mod groups;
 mod handles;
 mod handovers;
+mod heirs;
 mod idle;
 mod keys;
 mod long_sessions;

@@ -135,6 +135,9 @@ fn chunks_that_pass_from_fork_to_fork_during_a_repair_are_repaired() {
     });
 }
 
+/// It is no backup of host 0, whose frees would wait for it without etcd.
+const SILENT: usize = 3;
+
 #[test]
 fn a_fork_in_a_silent_shard_outlasts_its_parent_and_a_later_fork() {
     story(async || {
@@ -148,14 +151,14 @@ fn a_fork_in_a_silent_shard_outlasts_its_parent_and_a_later_fork() {
             unreachable!()
         };
         let (parent, kept, brief) =
-            (owned("parent", 0).await?, owned("kept", 1).await?, owned("brief", 0).await?);
+            (owned("parent", 0).await?, owned("kept", SILENT).await?, owned("brief", 0).await?);
         sim.cache(0).open(&parent).await?.append(blocks(0..10)).await?;
         sim.rest(100).await;
         sim.flush_memory().await?;
         sim.rest(100).await;
         sim.etcd().pause();
         sim.cache(0).fork(&parent, &kept, None).await?;
-        sim.isolate(1);
+        sim.isolate(SILENT);
         sim.cache(0).fork(&parent, &brief, None).await?;
         sim.rest(60).await;
         sim.cache(0).free(&brief).await?;
@@ -182,7 +185,7 @@ async fn free_forks_beside_a_silent_shard(forks: usize) -> Result<()> {
     sim.cache(0).open(&names[0]).await?.append(blocks(0..10)).await?;
     sim.rest(300).await;
     sim.etcd().pause();
-    sim.isolate(1);
+    sim.isolate(SILENT);
     for name in &names[1..] {
         sim.cache(0).fork(&names[0], name, None).await?;
     }
@@ -193,7 +196,7 @@ async fn free_forks_beside_a_silent_shard(forks: usize) -> Result<()> {
     }
     sim.rest(600).await;
 
-    for host in [0, 2, 3, 4] {
+    for host in (0..5).filter(|host| *host != SILENT) {
         assert!(sim.blocks_on_drives(host)?.is_empty(), "freed blocks stay on host {host}");
     }
     Ok(())

@@ -51,6 +51,12 @@ impl Scene {
         first..first + 100
     }
 
+    /// The last backup hears nothing of the owner, which cannot replace it without etcd.
+    fn keep_last_backup_behind(&self) {
+        self.sim.cut_off_etcd(self.group[0]);
+        self.sim.isolate(self.group[2]);
+    }
+
     /// The owner and its first backup die together, and come back with nothing.
     async fn lose(&self) -> Result<()> {
         self.group[..2].iter().for_each(|host| self.sim.kill(*host));
@@ -262,23 +268,26 @@ fn freeing_all_that_is_listed_leaves_no_recovered_list() {
 }
 
 #[test]
-fn a_free_that_the_lone_backup_has_missed_leaves_no_confirmed_list() {
+fn a_free_that_the_lone_backup_has_missed_is_unconfirmed_and_leaves_no_confirmed_list() {
     story(async || {
         let scene = Scene::start(with_two_parities()).await?;
-        let (Scene { sim, group, others, .. }, [name]) = (&scene, scene.names());
+        let (Scene { sim, group, others, .. }, [name, other]) = (&scene, scene.names());
+        let cache = sim.cache(others[0]);
         sim.cache(group[0]).open(&name).await?.append(blocks(0..100)).await?;
         sim.rest(5).await;
-        sim.harm_links(&group[..1], &group[2..], LinkFault::Cut);
+        scene.keep_last_backup_behind();
 
-        sim.cache(others[0]).free(&name).await?;
+        assert!(matches!(cache.free(&name).await, Err(Error::Unconfirmed(_))));
+        assert!(cache.free(&name).await.is_err() && cache.drop_all().await.is_err());
+        cache.open(&other).await?.append(blocks(500..501)).await?;
+        assert_eq!(cache.sessions().await?.len(), 1);
         scene.group[..2].iter().for_each(|host| sim.lose_power(*host));
         scene.lose().await?;
 
-        let cache = sim.cache(others[0]);
         assert!(matches!(cache.read(&name).await, Err(Error::Miss(_))));
         assert!(matches!(cache.fork(&name, "child", None).await, Err(Error::Miss(_))));
         assert_eq!(cache.open(&name).await?.len(), 0);
-        assert_eq!(scene.found(others[0], &(0..100)).await?, (100, true));
+        assert!(matches!(scene.found(others[0], &(0..100)).await?, (0, _) | (100, true)));
         let reserved =
             SessionId { name: Name::new(&name)?, namespace: cache.namespace().clone() }.recovered();
         assert!(matches!(cache.read(reserved.name.as_str()).await, Err(Error::Invalid(_))));
@@ -287,7 +296,65 @@ fn a_free_that_the_lone_backup_has_missed_leaves_no_confirmed_list() {
 }
 
 #[test]
-fn a_lone_backup_that_has_missed_an_erasure_recovers_nothing_of_that_tenant() {
+fn nothing_that_was_freed_cut_or_replaced_while_a_backup_was_cut_off_comes_back() {
+    story(async || {
+        let scene = Scene::start(with_two_parities()).await?;
+        let (Scene { sim, group, others, .. }, [freed, cut, replaced]) = (&scene, scene.names());
+        let (cache, mut sessions) = (sim.cache(others[0]), Vec::new());
+        for (name, first) in [(&freed, 0), (&cut, 1000), (&replaced, 2000)] {
+            let session = cache.open(name).await?;
+            session.append(blocks(first..first + 100)).await?;
+            sessions.push(session);
+        }
+        sim.rest(5).await;
+        sim.harm_links(&group[..1], &group[2..], LinkFault::Cut);
+
+        cache.free(&freed).await?;
+        sessions[1].truncate(10).await?;
+        cache.turn(&replaced).await?.append(10, blocks(3000..3001)).await?;
+        group[..2].iter().for_each(|host| sim.lose_power(*host));
+        scene.lose().await?;
+
+        for (first, kept) in [(0, 0), (1000, 10), (2000, 10)] {
+            assert_eq!(scene.found(others[1], &(first..first + 100)).await?.0, kept);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_shard_that_loses_every_member_lets_no_session_adopt_what_was_put_for_a_freed_one() {
+    story(async || {
+        let scene = Scene::start(Shape::in_memory(7)).await?;
+        let (Scene { sim, group, others, .. }, [name]) = (&scene, scene.names());
+        sim.client(0).switch_policy("shards", false).await?;
+        let (cache, number) =
+            (sim.cache(others[0]), crate::attachments::number_owned_by(sim, others[0]).await?);
+        sim.cache(group[0]).open(&name).await?;
+        sim.partition(group, others);
+        sim.rest(3).await;
+        let mut put = number..number + 1;
+        while cache.turn(&name).await?.append(0, blocks(put.clone())).await?.is_empty() {
+            put = put.end..put.end + 1;
+        }
+
+        sim.cache(group[0]).free(&name).await?;
+        group.iter().for_each(|host| sim.kill(*host));
+        sim.heal();
+        group.iter().for_each(|host| sim.restart(*host));
+        sim.eventually(async || Ok(sim.cache(others[1]).open(&name).await?)).await?;
+        sim.ready().await?;
+
+        for _ in 0..2 {
+            assert_eq!(scene.found(others[1], &put).await?.0, 0);
+            sim.rest(70).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_erasure_that_a_backup_has_missed_is_unconfirmed_and_its_repeat_ends_what_was_recovered() {
     story(async || {
         let scene = Scene::start(Shape::in_memory(7)).await?;
         let Scene { sim, group, others, .. } = &scene;
@@ -298,13 +365,13 @@ fn a_lone_backup_that_has_missed_an_erasure_recovers_nothing_of_that_tenant() {
             own.open(&name).await?.append(blocks(0..100)).await?;
         }
         sim.rest(5).await;
-        // Without etcd the owner cannot replace its silent backup.
-        sim.cut_off_etcd(group[0]);
-        sim.isolate(group[2]);
+        scene.keep_last_backup_behind();
 
-        sim.client(others[0]).erase_tenant("acme").await?;
+        assert!(matches!(sim.client(others[0]).erase_tenant("acme").await, Err(Error::Unconfirmed(_))));
         group[..2].iter().for_each(|host| sim.lose_power(*host));
         scene.lose().await?;
+        assert!(cache(others[1], "acme")?.resolve(&keys(&(0..100))).await.is_err());
+        sim.client(others[0]).erase_tenant("acme").await?;
         sim.rest(30).await;
 
         for (tenant, expected) in [("other", 100), ("acme", 0)] {

@@ -365,3 +365,38 @@ fn a_key_encrypts_new_blocks_and_earlier_ones_still_open() {
         Ok(())
     });
 }
+
+#[test]
+fn a_host_that_has_not_heard_of_an_erasure_lists_none_of_its_blocks_again() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        let (away, other) = (cache(&sim, 4, "acme"), cache(&sim, 4, "acme2"));
+        let versions = away.open("parent").await?.append(blocks(0..10)).await?;
+        away.put(blocks(10..20)).await?;
+        sim.isolate(4);
+        sim.cut_off_etcd(4);
+        sim.client(0).with_timeout(Duration::from_secs(30)).erase_tenant("acme").await?;
+
+        let adoption = async {
+            let turn = away.turn("heir").await?;
+            let found = turn.resolve(&keys(10..20)[..]).await?;
+            turn.append(found.len(), blocks(20..21)).await
+        };
+        let return_without_etcd = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            sim.heal();
+            sim.cut_off_etcd(4);
+        };
+        drop(tokio::join!(away.fork_exact("parent", "child", &versions), adoption, return_without_etcd));
+        sim.rest(15).await;
+
+        for host in 0..4 {
+            assert_eq!(cache(&sim, host, "acme").resolve(&keys(0..10)).await?.len(), 0);
+            assert_eq!(cache(&sim, host, "acme").resolve(&keys(10..20)).await?.len(), 0);
+        }
+        assert!(away.open("new").await.is_err() && cache(&sim, 0, "acme").sessions().await?.is_empty());
+        other.open("new").await?.append(blocks(30..40)).await?;
+        sim.heal();
+        sim.eventually(async || Ok(away.open("new").await?.append(blocks(30..40)).await?)).await.map(drop)
+    });
+}

@@ -137,13 +137,13 @@ async fn a_put_for_a_name_that_is_used_again_does_not_rely_on_what_its_free_has_
 async fn a_free_that_is_still_under_way_leaves_what_has_been_put_for_its_name_again() -> Result<()> {
     let cluster = Fixture::without_spares(options(4)).await?;
     let [here, there, third, _] = &cluster.caches[..] else { unreachable!() };
-    let (name, earlier) = (cluster.name_owned_by(1, "agent").await?, cluster.clients[0].cache("earlier")?);
+    let (name, earlier) = (cluster.name_owned_by(2, "agent").await?, cluster.clients[0].cache("earlier")?);
     here.open(&name).await?;
-    // The free gets no further than these while their shards stall.
+    // Host 3 is no backup of host 2. The free gets no further than these while their shards stall.
     for stalling in keys_owned_by(&cluster, &earlier, 3, 32).await? {
         earlier.put_for(NAMESPACE, &name, blocks(stalling, 64)).await?;
     }
-    let all = keys_owned_by(&cluster, here, 0, 4).await?;
+    let all = keys_owned_by(&cluster, here, 2, 4).await?;
     for numbers in &all {
         here.put_for(NAMESPACE, &name, blocks(numbers.clone(), 64)).await?;
     }

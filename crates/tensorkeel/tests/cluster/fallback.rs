@@ -295,10 +295,13 @@ async fn a_handle_does_not_get_blocks_that_it_has_replaced_from_a_backup_that_is
         let replace = async |handle: &Session| handle.replace_from(1, blocks(7..8, BLOCK_BYTES)).await;
         eventually("its successor has replaced a block", async || {
             let Ok(successor) = cluster.caches[*home].open(name).await else { return Ok(false) };
-            Ok(replace(&successor).await.is_ok())
+            let error = replace(&successor).await.expect_err("a backup cannot have heard of it");
+            Ok(matches!(error, Error::Unconfirmed(_)))
         })
         .await?;
+        cluster.rejoin(group[2]).await?;
         eventually("it has repeated that", async || Ok(replace(handle).await.is_ok())).await?;
+        cluster.isolate(group[2]).await?;
         cluster.kill(group[0]).await?;
         cluster.kill(group[1]).await?;
         if restarts {

@@ -3,20 +3,23 @@
 //! Freeing alone would not do, since a fork or a turn passes blocks from a listed record to a new one. So the rules say that
 //! the tenant is being erased, and every node refuses its calls. If the erasure fails midway, the tenant stays closed.
 //!
-//! A node that is away needs no message. The rules have it ask about its copies again, and the marks no longer list its fragments.
+//! A node that is away needs no message. The shards take none of its writes for the tenant until it has seen the rules and asked
+//! about its copies again, and the marks no longer list its fragments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Append, Erasure, Fork, KeyRequest, Request, SessionRequest};
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{Error, Name, Namespace, Result, Tenant, TenantRules};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::{Question, Tenants};
 
 const POLL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// A call that may make a record. An erasure waits until this is dropped.
 pub(crate) struct Write<'a>(&'a Tenants, Tenant);
@@ -26,7 +29,7 @@ impl Tenants {
     pub(crate) fn admit(&self, request: &Request) -> Result<Option<Write<'_>>> {
         let Some((namespace, writes)) = access(request) else { return Ok(None) };
         let Some(tenant) = Tenant::of(namespace) else { return Ok(None) };
-        if self.rules.of_tenant(&tenant).is_erasing {
+        if self.rules.of_tenant(&tenant).is_erasing || !self.has_followed(&tenant) {
             return Err(Error::Unavailable(format!("the tenant {tenant} is being erased")));
         }
         Ok(writes.then(|| {
@@ -35,10 +38,12 @@ impl Tenants {
         }))
     }
 
+    /// `fence` has every shard refuse the nodes that have yet to follow the rules of a version.
     /// `free_listed` frees the tenant's records and counts the sessions among them, or finds that there is none.
     pub(in crate::steering) async fn erase(
         &self,
         tenant: &Tenant,
+        fence: impl AsyncFn(u64) -> Result<()>,
         free_listed: impl AsyncFn() -> Result<Option<u64>>,
         deadline: Instant,
     ) -> Result<Erasure> {
@@ -46,12 +51,13 @@ impl Tenants {
             let begin =
                 |it: &mut TenantRules| it.erasures += u64::from(!std::mem::replace(&mut it.is_erasing, true));
             let rules = self.rules.change_tenant(tenant, begin).await?;
-            let (number, mut freed_sessions) = (rules.tenants[tenant].erasures, 0);
+            let (number, version, mut freed_sessions) = (rules.tenants[tenant].erasures, rules.version, 0);
             let mut unreachable = self.tell_all(Question::Adopt(tenant.clone(), rules), deadline).await?;
+            fence(version).await?;
             // Another call may end the same erasure, and what is written after that is to stay.
             while self.rules.of_tenant(tenant).is_erasing {
                 let Some(sessions) = free_listed().await? else {
-                    unreachable = self.tell_all(Question::Purge(tenant.clone()), deadline).await?;
+                    unreachable.extend(self.tell_all(Question::Purge(tenant.clone()), deadline).await?);
                     break;
                 };
                 freed_sessions += sessions;
@@ -59,7 +65,7 @@ impl Tenants {
             let rules = self.rules.change_tenant(tenant, |it| it.is_erasing &= it.erasures != number).await?;
             // Without this, a call that follows at once could be refused by a node whose watch is late.
             self.ask_all(Question::Adopt(tenant.clone(), rules), deadline).await;
-            Ok(Erasure { freed_sessions, unreachable })
+            Ok(Erasure { freed_sessions, unreachable: Vec::from_iter(unreachable) })
         };
         steps.await.map_err(|error: Error| {
             Error::Unconfirmed(format!(
@@ -69,17 +75,21 @@ impl Tenants {
     }
 
     /// Returns the members that do not answer.
-    async fn tell_all(&self, question: Question, deadline: Instant) -> Result<Vec<Name>> {
-        let mut silent = Vec::new();
+    async fn tell_all(&self, question: Question, deadline: Instant) -> Result<BTreeSet<Name>> {
+        let mut silent = BTreeSet::new();
         for (name, answer) in self.ask_all(question, deadline).await {
             silent.extend(answer.transpose()?.is_none().then_some(name));
         }
-        silent.sort();
         Ok(silent)
     }
 
     pub(super) async fn adopt(&self, tenant: &Tenant, rules: Rules, deadline: Instant) -> Result<()> {
         self.rules.update(Some(rules));
+        let until = deadline.min(Instant::now() + RETRY_PAUSE * 4);
+        while !self.rules.of_tenant(tenant).is_erasing && !self.has_followed(tenant) && Instant::now() < until
+        {
+            sleep(POLL).await;
+        }
         self.clear_drives_after(tenant, async || self.writes.borrow().contains_key(tenant), deadline).await
     }
 
@@ -108,18 +118,39 @@ impl Tenants {
         Ok(())
     }
 
-    /// Asks about the copies of each tenant whose erasure has ended, in case this node has missed it.
+    /// Opens each erased tenant again on this node, once that is safe.
     pub(super) async fn follow_erasures(self: Rc<Self>) {
         let (mut news, mut seen) = (self.rules.subscribe(), BTreeMap::new());
+        news.mark_changed();
         while news.changed().await.is_ok() {
             for (tenant, rules) in self.rules.current().tenants {
                 if !rules.is_erasing
-                    && seen.insert(tenant.clone(), rules.erasures).unwrap_or(0) != rules.erasures
+                    && !self.has_followed(&tenant)
+                    && seen.insert(tenant.clone(), rules.erasures) != Some(rules.erasures)
                 {
-                    self.sessions.doubt_within(tenant.root()).await;
+                    spawn_local(self.clone().follow(tenant, rules.erasures));
                 }
             }
         }
+    }
+
+    /// Waits for the writes from before the erasure, and then has the directory confirm or remove every copy.
+    async fn follow(self: Rc<Self>, tenant: Tenant, number: u64) {
+        let is_latest = || self.rules.of_tenant(&tenant).erasures == number;
+        while is_latest() {
+            if !self.writes.borrow().contains_key(&tenant)
+                && self.sessions.recheck_within(tenant.root()).await
+                && is_latest()
+            {
+                return self.directory.drive(|machine, _| machine.note_followed(&tenant));
+            }
+            self.sessions.doubt_within(tenant.root()).await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn has_followed(&self, tenant: &Tenant) -> bool {
+        self.directory.machine().has_followed(tenant)
     }
 }
 

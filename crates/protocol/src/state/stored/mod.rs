@@ -16,6 +16,7 @@ use tensorkeel_core::{
 use tensorkeel_stored::Unreadable;
 use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 
+use super::erasures::Erasures;
 use super::frees::Frees;
 use super::keys::{Fingerprint, Run};
 use super::receipts::{Account, Receipts};
@@ -35,11 +36,12 @@ impl Checkpoint {
         let Self {
             config,
             member,
-            state: ShardState { stamp, fence, time, sessions, keys, links, receipts, frees },
+            state: ShardState { stamp, fence, time, sessions, keys, links, receipts, frees, erasures },
         } = self;
         let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
         let Receipts { accounts, readers } = receipts;
         let Frees { recent, earlier, since, recent_until, earlier_until, forgotten_until } = frees;
+        let Erasures { by_tenant, others_until } = erasures;
         let mut writer = PartWriter::default();
         writer.part.shard = Some(stored::Shard {
             first_slot: shard.0.0,
@@ -59,6 +61,11 @@ impl Checkpoint {
             recent_frees_until: unless_default(*recent_until),
             earlier_frees_until: unless_default(*earlier_until),
             forgotten_frees_until: unless_default(*forgotten_until),
+            erasures: by_tenant
+                .iter()
+                .map(|(&tenant, &version)| stored::Erasure { tenant, version })
+                .collect(),
+            other_erasures_until: *others_until,
             accounts: accounts.iter().map(store_account).collect(),
             readers: readers.iter().map(|(&key, &incarnation)| NodeId { key, incarnation }.into()).collect(),
         });
@@ -141,6 +148,10 @@ fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
         sessions: Default::default(),
         keys: Default::default(),
         links: Default::default(),
+        erasures: Erasures {
+            by_tenant: Arc::new(shard.erasures.iter().map(|it| (it.tenant, it.version)).collect()),
+            others_until: shard.other_erasures_until,
+        },
         frees: Frees {
             recent: shard.recent_frees.into_iter().map(|name| (KeyId(name), ())).collect(),
             earlier: shard.earlier_frees.into_iter().map(|name| (KeyId(name), ())).collect(),
@@ -195,7 +206,9 @@ fn load_account(account: stored::Account) -> Result<(NodeKey, Account)> {
     });
     let NodeId { key, incarnation } = account.node.into();
     let verdicts = verdicts.collect::<Result<_>>()?;
-    Ok((key, Account { incarnation, floor: RequestId(account.floor), verdicts }))
+    let mut account = Account { incarnation, floor: RequestId(account.floor), verdicts };
+    account.verdicts.sort_by_key(|(id, _)| *id);
+    Ok((key, account))
 }
 
 fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &SessionId, session: &Session) {

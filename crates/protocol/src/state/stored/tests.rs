@@ -118,6 +118,7 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
             (stamp(number.into()), ShardTime(5)),
             &SessionId::chain(&namespace, KeyId(number.into())),
         );
+        large.state.erasures.insert(&number.to_string(), number.into());
         let keys = vec![Fingerprint([number as u8; 6]); number as usize % 3];
         large.state.keys.extend(KeyId(number.into()), &Run { first: number, keys });
         large.state.links.insert(&namespace, KeyId(number.into()), Link { chain: KeyId(1), epoch: stamp(1) });

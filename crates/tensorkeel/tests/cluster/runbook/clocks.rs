@@ -118,8 +118,13 @@ async fn impersonate_host_1(cluster: &Fixture, owner: usize) -> Result<()> {
             eventually("the request is logged", async || {
                 let current = shards().await?.into_iter().find(|it| it.shard == shard.shard);
                 let replica = ReplicaId::from(&current.context("the shard is gone")?);
-                let request =
-                    Message::Request { replica, id, oldest_open: id, command: Command::Cancel(None) };
+                let request = Message::Request {
+                    replica,
+                    id,
+                    oldest_open: id,
+                    followed: 0,
+                    command: Command::Cancel(None),
+                };
                 links.send(owner.id, Channel::Directory, &request);
                 // An owner that is sealed meanwhile answers nobody.
                 let is_reply = |message| matches!(message, Message::Reply { id: logged, .. } if logged == id);
