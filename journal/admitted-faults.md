@@ -5,10 +5,10 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 6 |
+| fixed | The commit with that subject has the fix and its test | 7 |
 | open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 48 |
 | no bug | It did not happen in a real try, or breaks no promise | 5 |
-| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 133 |
+| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 132 |
 
 ## From the journal of bugs
 
@@ -135,7 +135,7 @@ Each is described as it was then, and some rows overlap.
 
 | fault | what was admitted | state | test, fix or reason |
 |---|---|---|---|
-| freed-blocks-may-come-back | Then: "What was freed or truncated does not come back"; a lost shard's sessions "are lost". Since: "Blocks that were freed, cut or dropped just before the loss may be among them", and turns and puts adopt them. promises.md has no exception for adopted blocks, and no longer says "truncated" | open | `recovery-undoes-a-drop` |
+| freed-blocks-may-come-back | Then: "What was freed or truncated does not come back"; a lost shard's sessions "are lost". Since: "Blocks that were freed, cut or dropped just before the loss may be among them", and turns and puts adopt them. promises.md has no exception for adopted blocks, and no longer says "truncated" | fixed | "Keep gone what was removed or erased, whichever members are lost" |
 | free-takes-part-of-a-shared-put | Then: A free "leaves all of a put's blocks if a put for another session, or for none, has named any of their keys", unless that put began in their middle. Since: It "removes no key" that the other named. The rest may go if the other "began at another key, and was expected, had one block, or came within a second" | open | `free-removes-overlapped-put` |
 | put-is-not-found-at-once | Then: "A key is found from any host as soon as `put` returns". Since: Adds: "If a session or a put that began earlier has its first keys too, its later ones may be missed for a second" | open | `overlapped-put-is-missed-at-first` |
 | turn-skips-other-sessions | Then: No such limit; not looking there was a known issue. Since: A turn looks in other sessions "only if it would otherwise miss a fifth of them", for 100 ms | open | `turn-misses-other-sessions` |
@@ -178,7 +178,7 @@ Each is described as it was then, and some rows overlap.
 | engines-are-administrators | By default only the node's user and root can connect, and such an engine may also delete versions, drop and drain | not yet tried |  |
 | racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | not yet tried |  |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
-| node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | not yet tried |  |
+| node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | not yet tried | In one try the restore refused, since nodes still listened. A node that it cannot reach is not tried |
 | loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | open | `loaders-accept-stale-weights` |
 | expiry-loses-sessions | An outage of several racks for over an hour expires their hosts, and loses sessions whose drives are intact | not yet tried |  |
 | autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | not yet tried |  |
@@ -194,7 +194,7 @@ Each is described as it was then, and some rows overlap.
 | flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | not yet tried |  |
 | http-port-is-open | The shipped settings serve metrics with models and namespaces to anybody, and sessions' and tenants' names to every local user | not yet tried |  |
 | revocation-has-gaps | A revoked certificate still works on nodes without the new list and on open connections to etcd, a renewed one stays valid, and etcd's own is never checked | not yet tried |  |
-| picker-is-unprotected | The picker sees every prompt, and has no TLS or authentication; the chart offers it as a Service | not yet tried |  |
+| picker-is-unprotected | The picker sees every prompt, and has no TLS or authentication; the chart offers it as a Service | open | `picker-is-unprotected` |
 | one-engine-pins-everything | There is no byte quota by default and pins never time out, so one engine or its forked child can leave all others with `Full` | not yet tried |  |
 | session-name-lets-anybody-replace-it | Whoever sends a session's name replaces its blocks with those of another prompt | not yet tried |  |
 | pin-misses-checkpoints | Pinning a hybrid's session does not keep its earlier checkpoints | not yet tried |  |

@@ -92,10 +92,6 @@ class Cluster:
             raise NoScene(f"tensorkeel {words[0]} failed: {done.stderr.strip()[-400:]}")
         return done
 
-    def on_etcd(self, *words, **options):
-        """Runs `forget` or `metadata`."""
-        return self.command(*words, "--etcd-endpoints", self.endpoint, **options)
-
 
 class Node:
     def __init__(self, cluster, name, flags):
