@@ -23,9 +23,13 @@ class TensorkeelLoader(DefaultModelLoader):
 
     _config_format = "auto"
 
+    def create_model(self, *arguments: Any, **options: Any) -> Any:
+        model = super().create_model(*arguments, **options)
+        reloads.before_first_load(model)
+        return model
+
     def load_weights(self, model: Any, model_config: Any) -> None:
         self._config_format = model_config.config_format
-        reloads.before_first_load(model)
         super().load_weights(model, model_config)
         detach_kept()
 
