@@ -176,7 +176,12 @@ impl Cluster for Simulated {
     }
 
     async fn stop(&self) -> Result<()> {
-        try_join_all(self.sim.running().into_iter().map(|host| self.sim.terminate(host))).await?;
+        let running = self.sim.running();
+        // A host that was killed has announced no stop, so a node with a last copy must fail.
+        let is_due = |text: String| running.len() < self.sim.shape().hosts && text.ends_with("Status(1)");
+        for exit in futures::future::join_all(running.iter().map(|&host| self.sim.terminate(host))).await {
+            exit.or_else(|error| is_due(error.to_string()).then_some(()).ok_or(error))?;
+        }
         self.set_metadata_killed(true).await
     }
 

@@ -92,6 +92,16 @@ impl Cluster for LocalCluster {
     }
 
     async fn stop(&self) -> Result<()> {
+        let running = Vec::from_iter((0..self.hosts()).filter(|&host| self.pid(host).is_ok()));
+        // A host that was killed has announced no stop, so a node with a last copy must say so and fail.
+        if running.len() < self.hosts() {
+            let exits = futures::future::join_all(running.into_iter().map(|host| self.terminate(host)));
+            let is_due =
+                |text: String| text.contains("exit status: 1;") && text.contains("may have the last copy of");
+            for exit in tokio::time::timeout(std::time::Duration::from_secs(30), exits).await? {
+                exit.or_else(|error| is_due(error.to_string()).then_some(()).ok_or(error))?;
+            }
+        }
         Ok(self.stop().await?)
     }
 
