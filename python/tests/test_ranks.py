@@ -73,6 +73,19 @@ def test_any_number_of_ranks_may_cut_a_block_if_they_ask_to(client: tk.Client, n
     )
 
 
+def test_a_reader_alone_cannot_allow_another_number_of_ranks(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
+    together(lambda rank: writers[rank].open("agent").append([b"key"], [b"%d" % rank * 4]), range(2))
+
+    blocks = client.cache(namespace, rank=1, ranks=4, any_ranks=True).read("agent")
+    assert (len(blocks), blocks.missed) == (0, 1)
+    for cache in writers[1], client.cache(namespace, rank=1, ranks=2, any_ranks=True):
+        assert [(block.key, bytes(block.data)) for block in cache.read("agent")] == [(b"key", b"1111")]
+    assert bytes(client.cache(namespace).read("agent")[0].data) == b"00001111"
+
+
 def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:
     first, second = engine(shared_cluster, 0, namespace, 2)
     contents = fresh(2)

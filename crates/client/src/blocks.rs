@@ -38,7 +38,7 @@ impl Blocks {
         // A session may have blocks of another number of ranks, which are missed. One call has written all of a chunk.
         let is_foreign =
             |span: &Span| connection.mapping.block(*span, 0).is_ok_and(|it| part.own_key(it.key).is_none());
-        if part != part.for_any_ranks()
+        if part != Part::WHOLE
             && let Some(first) = view.spans.iter().position(is_foreign)
         {
             let foreign: u32 = view.spans.drain(first..).map(|span| span.blocks).sum();
@@ -79,6 +79,15 @@ impl Blocks {
             ..*view
         };
         Self::of_sources(connection.clone(), namespace.clone(), self.0.part, view, vec![self.clone()])
+    }
+
+    /// The same, with all the rest of `wanted` blocks missed unless more are arriving. The node counts only the keys that fit in a call.
+    pub(crate) fn out_of(self, wanted: u32) -> Self {
+        let missed = wanted.saturating_sub(self.len());
+        match self.arriving() == 0 && self.missed() < missed {
+            true => self.cut(self.len(), missed, 0, self.is_unconfirmed()),
+            false => self,
+        }
     }
 
     /// These blocks without their first `count`.

@@ -69,12 +69,12 @@ impl Cache {
     /// A key that was put is found wherever it stands in `keys`. A session's blocks are found at the
     /// positions that they have in the session.
     pub async fn resolve(&self, keys: impl Into<KeyList>) -> Result<Blocks> {
-        self.resolve_list(keys.into(), None).await
+        self.resolve_list(keys.into(), None, 0).await
     }
 
     /// As [`Self::resolve`], ending at the first key that does not have its version.
     pub async fn resolve_exact(&self, keys: impl Into<KeyList>, versions: &[Version]) -> Result<Blocks> {
-        self.resolve_list(keys.into(), Some(versions)).await
+        self.resolve_list(keys.into(), Some(versions), 0).await
     }
 
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
@@ -96,8 +96,15 @@ impl Cache {
         answered!(response, Response::Count(blocks) => blocks)
     }
 
-    pub(crate) async fn resolve_list(&self, keys: KeyList, versions: Option<&[Version]>) -> Result<Blocks> {
-        let search = Search::Resolve(self.keyless_query(&keys, versions)?, self.client.fetch_limit);
+    /// The caller will not use the first `known` blocks.
+    pub(crate) async fn resolve_list(
+        &self,
+        keys: KeyList,
+        versions: Option<&[Version]>,
+        known: u32,
+    ) -> Result<Blocks> {
+        let query = Query { known, ..self.keyless_query(&keys, versions)? };
+        let search = Search::Resolve(query, self.client.fetch_limit);
         UnsentSearch { search, keys }.view(&self.client).await
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{JointRequest, Request, Response, SessionRequest};
 use tensorkeel_core::{Namespace, Result, SessionId};
 use tokio::time::Instant;
 
@@ -74,7 +74,7 @@ impl Stream {
         let (connection, pin) = last.pin();
         let request = match self.session.clone() {
             Some(session) => Request::Session(SessionRequest::Next(session, pin)),
-            None => Request::Keys(KeyRequest::Next(pin)),
+            None => JointRequest::Next(self.namespace.clone(), pin).by(self.client.part),
         };
         let response = connection.call(request, Effect::Reads, self.client.deadline()).await?;
         answered!(response, Response::View(view) => Blocks::new(connection.clone(), self.namespace.clone(), self.client.part, view))

@@ -45,7 +45,7 @@ const LONG_LINGER_BYTES: u64 = 4 << 20;
 /// How long a call that is [postponed](Shedding::postpones) waits for another to carry it.
 const POSTPONED_LINGER: Duration = Duration::from_millis(50);
 
-/// How often a full socket is tried when it cannot be watched.
+/// How often a full socket is tried when it cannot be watched, or any while the kernel is short of memory.
 const WRITE_RETRY: Duration = Duration::from_millis(5);
 
 /// The sending half of a socket, and the calls that wait for an answer on it.
@@ -228,6 +228,14 @@ impl Wire {
                     }
                     if !std::mem::replace(&mut state.blocked, true) {
                         self.attention.notify_one();
+                    }
+                    return;
+                }
+                // Giving the connection up would leave no way to release the pins that it still has.
+                Err(Errno::NOBUFS | Errno::NOMEM) => {
+                    state.blocked = false;
+                    if state.broken.is_none() {
+                        self.flush_within(state, WRITE_RETRY);
                     }
                     return;
                 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 const SHED: &str = "the call was shed, because this node has more work than it can finish";
+const SHARD_DOWN: &str = " (its shard is down)";
 
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -45,6 +46,20 @@ impl Error {
     /// Whether it is [`Error::shed`]. Going on without the call is then better than repeating it at once.
     pub fn is_shed(&self) -> bool {
         matches!(self, Self::Unavailable(text) if text == SHED)
+    }
+
+    /// Adds to `Unavailable` or `Unconfirmed` that the session's shard is down, so that all ranks' turns fall back.
+    #[must_use]
+    pub fn with_shard_down(mut self) -> Self {
+        if let Self::Unavailable(text) | Self::Unconfirmed(text) = &mut self {
+            text.push_str(SHARD_DOWN);
+        }
+        self
+    }
+
+    /// Whether it comes from [`Error::with_shard_down`].
+    pub fn is_shard_down(&self) -> bool {
+        matches!(self, Self::Unavailable(text) | Self::Unconfirmed(text) if text.ends_with(SHARD_DOWN))
     }
 
     /// Whether nothing was written and a later attempt may succeed.

@@ -207,7 +207,7 @@ async fn serve(
         Welcome { node: me, name: config.name, protocol: Protocol::NEWEST, cluster: joined.cluster },
         Rc::new(Dispatcher {
             key_lists: KeyLists::new(store.memory().arena().usage().capacity_bytes),
-            ranks: Ranks::new(turns.sessions.clone()),
+            ranks: Ranks::new(turns.sessions.clone(), turns.directory.clone()),
             turns,
             prefixes,
             store: store.clone(),

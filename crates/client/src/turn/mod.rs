@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{Attachment, MAX_CALL_BLOCKS, Part, Query, Request, Response, SessionRequest};
-use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Slot, Version};
+use tensorkeel_core::engine::{
+    Attachment, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, SessionRequest,
+};
+use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Version};
 use tokio::time::{sleep, timeout_at};
 
 pub use self::stream::TurnStream;
@@ -103,17 +105,26 @@ impl Cache {
     /// instead of failing.
     pub async fn turn(&self, name: &str) -> Result<Turn> {
         let id = self.session_id(name)?;
-        let session = self.unless_down(id.slot(), self.open(name)).await?;
+        let session = self.unless_down(self.gives_up(&id), self.open(name)).await?;
         Ok(Turn::new(self.clone(), id, session))
     }
 
-    /// The outcome of `call`, or `None` if it waits for the shard of `slot` and that is down. It may still take effect then.
-    async fn unless_down<T>(&self, slot: Slot, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    /// The question whether to give up a call about `session`. The node answers it alike for all ranks.
+    fn gives_up(&self, session: &SessionId) -> Request {
+        JointRequest::GivesUp(session.clone()).by(self.client.part)
+    }
+
+    /// The outcome of `call`, or `None` if `question` shows that it waits for a shard that is down. It may still take effect then.
+    async fn unless_down<T>(
+        &self,
+        question: Request,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
         let deadline = self.client.deadline().at;
         let is_down = async || {
             // The node must answer this even when it has just given the call up.
             let client = self.client.with_timeout(self.client.timeout());
-            let question = client.call(Request::Session(SessionRequest::IsDown(slot)), Effect::Reads);
+            let question = client.call(question.clone(), Effect::Reads);
             matches!(timeout_at(deadline, question).await, Ok(Ok(Response::IsDown(true))))
         };
         let pause = || {
@@ -132,7 +143,8 @@ impl Cache {
             () = watch => return Ok(None),
         };
         match outcome {
-            Err(error) if error.is_shed() => Err(error),
+            Err(error) if error.is_shard_down() => Ok(None),
+            Err(error) if error.is_shed() || matches!(question, Request::Joint(..)) => Err(error),
             Err(Error::Unavailable(_) | Error::Unconfirmed(_)) if Box::pin(is_down()).await => Ok(None),
             outcome => outcome.map(Some),
         }
@@ -215,7 +227,7 @@ impl Turn {
             // The handle cannot count its blocks. The prompt can, and its keys find them too.
             Err(Error::Moved(_)) => {
                 self.state.lock().has_diverged = false;
-                let all = Box::pin(call.resolve_keys(prompt, 0)).await?;
+                let all = Box::pin(call.resolve_keys(prompt, 0, 0)).await?;
                 (all.clone(), Some((0, vec![all])))
             }
             listed => call.continue_by_keys(listed?, prompt).await?,
@@ -287,7 +299,7 @@ impl Turn {
         prompt: &(impl Prompt + ?Sized),
     ) -> Result<(Blocks, Option<(u32, Vec<Blocks>)>)> {
         let Some(from) = self.switch_to_keys(&listed, prompt) else { return Ok((listed, None)) };
-        match Box::pin(self.resolve_keys(prompt, from)).await {
+        match Box::pin(self.resolve_keys(prompt, from, 0)).await {
             Ok(rest) => {
                 let found = listed.joined(from, &rest);
                 if from > 0
@@ -322,12 +334,17 @@ impl Turn {
         let (query, limit) = (self.cache.keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
         let query = Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), ..query };
         let request = SessionRequest::ResolveStale(self.id.name.clone(), query, limit);
-        self.cache.client.view(&self.id.namespace, Request::Session(request)).await
+        Ok(self
+            .cache
+            .client
+            .view(&self.id.namespace, Request::Session(request))
+            .await?
+            .out_of(prompt.blocks()))
     }
 
-    async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32) -> Result<Blocks> {
+    async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32, known: u32) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, from);
-        let found = self.cache.resolve_list(keys, versions).await?;
+        let found = self.cache.resolve_list(keys, versions, known).await?.out_of(prompt.blocks() - from);
         Ok(self.refusal(&found, prompt.blocks() - from).unwrap_or(found))
     }
 
@@ -368,7 +385,7 @@ impl Turn {
             }
             Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await
         };
-        let committed = self.cache.unless_down(self.id.slot(), append).await?;
+        let committed = self.cache.unless_down(self.cache.gives_up(&self.id), append).await?;
         Ok(committed.map(|committed| committed.accept().split_off(rejoining)))
     }
 
@@ -405,10 +422,13 @@ impl Turn {
     /// Only the shard of the first key knows whether that key has a version, so it is `None` while that is down.
     async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Option<Vec<Version>>> {
         let Some((first, _)) = blocks.first() else { return Ok(Some(Vec::new())) };
-        let slot = KeyId::of(&self.id.namespace, first.as_bytes()).slot();
+        let first = self.cache.client.part.stored_key(first.clone())?;
+        let is_down = SessionRequest::IsDown(KeyId::of(&self.id.namespace, first.as_bytes()).slot());
         // The session may be lost with its shard, or may never have had a record. Its next turn wants these all the same.
         let attachment = Attachment { session: self.id.clone(), was_opened: false };
-        self.cache.unless_down(slot, self.cache.put_with(None, blocks, Some(attachment))).await
+        self.cache
+            .unless_down(Request::Session(is_down), self.cache.put_with(None, blocks, Some(attachment)))
+            .await
     }
 }
 

@@ -37,7 +37,7 @@ impl Turn {
         found: u32,
     ) -> Option<Blocks> {
         self.count_in_others(prompt, found).await?;
-        let all = Box::pin(self.resolve_keys(prompt, 0)).await.ok()?;
+        let all = Box::pin(self.resolve_keys(prompt, 0, found)).await.ok()?;
         (all.len() > found).then(|| all.after(found))
     }
 }

@@ -33,7 +33,7 @@ enum Source {
 impl Turn {
     /// The blocks of [`Self::resolve`], each as soon as it is local. An append may follow any batch.
     pub fn stream(&self, keys: impl Into<KeyList>) -> TurnStream {
-        let keys = fitting(keys.into());
+        let keys: KeyList = keys.into();
         let source = self
             .session()
             .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));
@@ -68,7 +68,7 @@ impl TurnStream {
                 let listed = match stream.next().await {
                     // The handle cannot count its blocks. The prompt can, and its keys find them too.
                     Err(Error::Moved(_)) => {
-                        let rest = self.turn.cache.stream(self.next_keys(), None)?;
+                        let rest = self.turn.cache.stream(fitting(self.next_keys()), None)?;
                         self.source = Source::Keys(rest, None);
                         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
                         return Box::pin(self.next()).await;
@@ -93,6 +93,7 @@ impl TurnStream {
                     (found, _) => found?,
                 };
                 let Some(found) = found else { return Ok(None) };
+                let found = found.out_of(self.keys.len() as u32 - self.given);
                 if let Some(miss) = self.turn.refusal(&found, self.keys.len() as u32 - self.given) {
                     return Ok(Some(miss));
                 }
@@ -144,7 +145,7 @@ impl TurnStream {
         let Some(agreed) = self.turn.switch_to_keys(listed, &keys) else { return Ok(listed.clone()) };
         let rest = keys.slice(agreed as usize..keys.len());
         let last = (self.given + listed.len() > 0).then(|| listed.none(0));
-        self.source = Source::Keys(self.turn.cache.stream(rest.clone(), None)?, last);
+        self.source = Source::Keys(self.turn.cache.stream(fitting(rest.clone()), None)?, last);
         Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
     }
 }

@@ -3,6 +3,7 @@
 mod node;
 mod turns;
 
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use node::{Host, NAMESPACE, session_of, view_of};
@@ -296,4 +297,43 @@ async fn a_node_whose_welcome_names_no_cluster_yet_is_refused_with_both_versions
     let (client, ()) = join!(Client::connect(&host.path), welcome);
 
     assert!(matches!(client, Err(Error::Invalid(why)) if why.contains("the node version 7")));
+}
+
+/// Has the kernel refuse this thread's sends, as when it is short of memory.
+#[allow(unsafe_code, reason = "no safe call installs a filter")]
+fn refuse_sends() {
+    let step = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut steps = [
+        step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_sendto as u32),
+        step(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::ENOBUFS as u32),
+        step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ];
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    // SAFETY: the kernel only reads `program` and its steps, which outlive the call.
+    unsafe {
+        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1u64, 0u64, 0u64, 0u64), 0);
+        assert_eq!(
+            libc::prctl(libc::PR_SET_SECCOMP, u64::from(libc::SECCOMP_MODE_FILTER), &raw const program),
+            0
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_send_that_finds_the_kernel_short_of_memory_is_repeated() {
+    let (session, mut node) = Host::new().open(0).await;
+    let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(7, &[]))));
+    let (mut call, runtime) = (Box::pin(session.prefix_len(&[])), tokio::runtime::Handle::current());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let _runtime = runtime.enter();
+            refuse_sends();
+            assert!(call.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        });
+    });
+
+    assert_eq!(join!(call, node.serve(Ok(Response::Count(0)))).0, Ok(0));
+    drop(view);
+    assert_eq!(node.next().await.request, Request::Release(PinId(7)));
 }

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use tensorkeel_client::{Error, Key};
 use tensorkeel_core::engine::{
-    Answer, Call, Changes, KeyRequest, Rank, Request, Response, SessionRequest, View, WatchCursor,
+    Answer, Call, Changes, KeyRequest, MAX_CALL_KEY_BYTES, Rank, Request, Response, SessionRequest, View,
+    WatchCursor,
 };
 use tensorkeel_core::{Incarnation, NodeId, NodeKey, Result};
 use tokio::join;
@@ -164,4 +165,30 @@ async fn many_waiting_turns_seldom_ask_whether_their_shards_are_down() {
     }
 
     assert!(began.elapsed() > 7 * DELAY);
+}
+
+#[tokio::test]
+async fn keys_beyond_what_one_call_takes_are_counted_as_missed() {
+    let (session, mut node) = Host::new().open(0).await;
+    let fitting = (MAX_CALL_KEY_BYTES / 256) as u32;
+    let (turn, prompt) = (session.turn(), vec![Key::new(&[7; 256]).unwrap(); fitting as usize + 5]);
+    let Response::View(none) = view_of(1, &[]) else { unreachable!() };
+    let script = async {
+        for missed in [0, fitting, 0, fitting] {
+            let mut call = node.next().await;
+            while let Request::Release(_) = call.request {
+                call = node.next().await;
+            }
+            node.answer(call.id, Ok(Response::View(View { missed, ..none.clone() }))).await;
+        }
+    };
+    let calls = async {
+        assert_eq!(turn.resolve(&prompt[..]).await.unwrap().missed(), fitting + 5);
+        let (mut stream, mut missed) = (turn.stream(&prompt), 0);
+        while let Some(batch) = stream.next().await.unwrap() {
+            missed = batch.missed();
+        }
+        assert_eq!(missed, fitting + 5);
+    };
+    join!(script, calls);
 }

@@ -51,9 +51,9 @@ pub struct Query {
     pub namespace: Namespace,
     /// Their keys.
     pub keys: Arc<Vec<Key>>,
-    /// One for each key, if no other will do.
+    /// One for each key, if no other will do. A resolve takes any version of the keys beyond them.
     pub versions: Option<Vec<Version>>,
-    /// How many of the first keys the caller has already. A count does not look for those.
+    /// How many of the first keys the caller has already. A count does not look for those, and any version of them will do.
     pub known: u32,
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, Put, Query, Request, SessionRequest};
+use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, PinId, Put, Query, Request, SessionRequest};
 use crate::{BlockInfo, Error, Key, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId};
 
 /// The most ranks that share a record.
@@ -49,6 +49,10 @@ pub enum JointRequest {
     Search(Search),
     /// Says only that the caller is this rank, so that the node knows of it before anybody writes.
     Enlist(Namespace),
+    /// As [`KeyRequest::Next`].
+    Next(Namespace, PinId),
+    /// Asks whether the ranks give up the open or append that is under way. Answered as [`SessionRequest::IsDown`] is.
+    GivesUp(SessionId),
 }
 
 /// The [`KeyRequest`]s that look for blocks.
@@ -156,10 +160,21 @@ impl Part {
         }
     }
 
-    /// The engine's key for a `stored` one, unless another number of ranks has stored that.
+    /// The engine's key for a `stored` one, unless only another number of ranks may cut its block.
     #[inline]
     pub fn own_key(self, stored: &[u8]) -> Option<&[u8]> {
-        if self.tags_keys { stored.strip_suffix(&self.tag()) } else { Some(stored) }
+        if self.ranks == 1 {
+            return Some(stored);
+        }
+        match stored.split_last_chunk::<8>() {
+            Some((key, tag)) if *tag == self.tag() => Some(key),
+            Some((_, [mark @ .., ranks]))
+                if *mark == self.tag()[..7] && (2..=MAX_RANKS).contains(&u32::from(*ranks)) =>
+            {
+                None
+            }
+            _ => (!self.tags_keys).then_some(stored),
+        }
     }
 
     /// The number of ranks with which its keys are stored, if they are.
@@ -273,7 +288,8 @@ impl JointRequest {
             Self::Open(opening) => opening.session().namespace,
             Self::Write(write) => write.destination().namespace().clone(),
             Self::Search(search) => search.query().namespace.clone(),
-            Self::Enlist(namespace) => namespace.clone(),
+            Self::Enlist(namespace) | Self::Next(namespace, _) => namespace.clone(),
+            Self::GivesUp(session) => session.namespace.clone(),
         }
     }
 
@@ -283,6 +299,8 @@ impl JointRequest {
             (Part::WHOLE, Self::Open(opening)) => opening.into(),
             (Part::WHOLE, Self::Write(write)) => write.into(),
             (Part::WHOLE, Self::Search(search)) => Request::Keys(search.into()),
+            (Part::WHOLE, Self::Next(_, pin)) => Request::Keys(KeyRequest::Next(pin)),
+            (Part::WHOLE, Self::GivesUp(session)) => Request::Session(SessionRequest::IsDown(session.slot())),
             (_, request) => Request::Joint(part, request),
         }
     }

@@ -11,7 +11,9 @@ use tensorkeel_core::engine::{
     DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Part, Payload, PinId, Request, Response, Span,
     View,
 };
-use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version, split_into_chunks};
+use tensorkeel_core::{
+    BlockInfo, ChunkId, Error, KeyHash, Namespace, Result, SessionId, Version, split_into_chunks,
+};
 use tensorkeel_memory::{Chunk, Draft};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
@@ -187,6 +189,19 @@ impl Engine {
             blocks[chunk.take_origin()] += u64::from(span.blocks);
         }
         blocks
+    }
+
+    /// The key and the version of each block of a `view` that has been pinned since this task last waited.
+    pub(crate) fn versions_in(&self, view: &View) -> Vec<(KeyHash, Version)> {
+        let grants = self.grants.borrow();
+        let blocks = grants.pins[&view.pin].chunks.iter().zip(&view.spans).flat_map(|(chunk, span)| {
+            let blocks = span.first as usize..(span.first + span.blocks) as usize;
+            chunk
+                .keys_from(blocks.start)
+                .zip(blocks)
+                .map(|(key, block)| (KeyHash::of(key), chunk.version(block)))
+        });
+        blocks.collect()
     }
 
     pub(crate) fn viewer(&self) -> Viewer {
@@ -425,7 +440,7 @@ impl Engine {
         self.grants.borrow_mut().tickets.remove(&id);
     }
 
-    pub(super) fn release(&self, id: PinId) {
+    pub(crate) fn release(&self, id: PinId) {
         // A guard may run anybody's destructor, so it is dropped only after the borrow has ended.
         let pin = self.grants.borrow_mut().pins.remove(&id);
         drop(pin);

@@ -263,7 +263,8 @@ impl Search<'_> {
         self.walk().await;
         let mut moves = 0..MAX_MOVES;
         while self.is_open() {
-            let may_go_further = self.follow_chains().await
+            let may_go_further = self.follow_other_versions().await
+                || self.is_open() && self.follow_chains().await
                 || self.is_open() && self.follow_sessions().await
                 || self.is_open() && moves.next().is_some() && Box::pin(self.has_session_moved()).await
                 || self.is_open() && self.confirm_absence().await;
@@ -272,6 +273,16 @@ impl Search<'_> {
             }
             self.walk().await;
         }
+    }
+
+    /// Goes on through a session here that has the next versions, although its earlier ones differ.
+    async fn follow_other_versions(&mut self) -> bool {
+        if self.query.versions.is_none() || self.len == 0 {
+            return false;
+        }
+        let rest = Query { known: self.query.known.max(self.len as u32), ..self.query.clone() };
+        let matches = Box::pin(self.prefixes.local_matches(&rest, self.deadline)).await;
+        Box::pin(self.follow_best(matches)).await
     }
 
     /// Whether its own blocks, with one more chunk like them, take nearly all that its namespace can have here.
@@ -415,7 +426,9 @@ impl Search<'_> {
 pub(super) fn accepted(query: &Query, position: u32, chunk: &Chunk, blocks: Range<u32>) -> u32 {
     let wanted = query.keys.iter().enumerate().skip(position as usize);
     let has_version = |block: u32, position: usize| {
-        query.versions.as_ref().is_none_or(|all| all.get(position) == Some(&chunk.version(block as usize)))
+        let wanted = query.versions.as_ref().and_then(|all| all.get(position));
+        position < query.known as usize
+            || wanted.is_none_or(|wanted| *wanted == chunk.version(block as usize))
     };
     let pairs = chunk.keys_from(blocks.start as usize).zip(blocks).zip(wanted);
     pairs

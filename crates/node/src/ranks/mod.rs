@@ -3,25 +3,34 @@
 //! It guarantees that a block is stored only with the parts of all ranks, sent under one handle with the same keys, and
 //! that all of those ranks get the same answer. A call that the other ranks do not join by its deadline writes nothing.
 
+mod fallbacks;
 mod opens;
 mod rosters;
 mod searches;
+mod sightings;
 mod writes;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tensorkeel_core::Result;
-use tensorkeel_core::engine::{JointRequest, Part, Request, Response};
+use tensorkeel_core::engine::{JointRequest, KeyRequest, Part, Request, Response};
 use tokio::time::Instant;
 
+use self::fallbacks::Fallbacks;
 use self::opens::Opens;
 use self::rosters::Rosters;
 use self::searches::Searches;
 use self::writes::Writes;
+use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::sessions::Sessions;
 
+/// How long what one rank was told is kept at least for those that have yet to ask.
+const MAX_LAG: Duration = Duration::from_secs(15);
+
 pub(crate) struct Ranks {
+    fallbacks: Rc<Fallbacks>,
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
     searches: Searches,
@@ -29,10 +38,12 @@ pub(crate) struct Ranks {
 }
 
 impl Ranks {
-    pub(crate) fn new(sessions: Rc<Sessions>) -> Self {
+    pub(crate) fn new(sessions: Rc<Sessions>, directory: Rc<Directory>) -> Self {
+        let fallbacks = Fallbacks::new(directory);
         let (opens, rosters) = (Opens::new(sessions), Rc::<Rosters>::default());
         Self {
-            writes: Writes::new(opens.clone(), rosters.clone()),
+            writes: Writes::new(opens.clone(), rosters.clone(), fallbacks.clone()),
+            fallbacks,
             opens,
             rosters,
             searches: Searches::default(),
@@ -45,7 +56,7 @@ impl Ranks {
         engine: &Engine,
         (part, request): (Part, JointRequest),
         deadline: Instant,
-        serve: impl AsyncFnOnce(Request, Instant) -> Result<Response>,
+        serve: impl AsyncFn(Request, Instant) -> Result<Response>,
     ) -> Result<Response> {
         self.rosters.enlist(&request.namespace(), part, engine.presence())?;
         match request {
@@ -53,13 +64,25 @@ impl Ranks {
             JointRequest::Open(opening) => {
                 let session = opening.session();
                 let open = async |request| {
-                    self.writes.supersede(session, part);
-                    serve(request, deadline).await
+                    self.writes.supersede(session.clone(), part);
+                    self.fallbacks.watch(&session, part, serve(request, deadline)).await
                 };
                 self.opens.open(part, opening, deadline, open).await
             }
             JointRequest::Search(search) => self.searches.search(engine, part, search, deadline, serve).await,
-            JointRequest::Write(write) => self.writes.write(engine, part, write, deadline, serve).await,
+            JointRequest::Next(namespace, pin) => {
+                let batch = serve(Request::Keys(KeyRequest::Next(pin)), deadline).await?;
+                Ok(self.searches.agree_on_batch(engine, &namespace, part, batch))
+            }
+            JointRequest::GivesUp(session) => Ok(Response::IsDown(self.fallbacks.gives_up(session, part))),
+            JointRequest::Write(write) => {
+                let namespace = write.destination().namespace().clone();
+                let store = async |request, deadline| {
+                    self.searches.note_write(&namespace, part, &request);
+                    serve(request, deadline).await
+                };
+                self.writes.write(engine, part, write, deadline, store).await
+            }
         }
     }
 }

@@ -1,11 +1,10 @@
-//! Gives all ranks the handle of one open.
+//! Gives all ranks the outcome of one open: its handle, or its error.
 //!
 //! Which opens belong together is a guess, by their count. A wrong one gives the ranks different handles. Their next
 //! append then fails with `Moved`, and the count starts again.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::{Handle, Opening, Part, RankGroup, Request, Response};
@@ -15,19 +14,21 @@ use tokio::sync::SetOnce;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::MAX_LAG;
 use crate::sessions::Sessions;
 
-/// How long an open is kept at least for ranks that have yet to make it.
-const MAX_LAG: Duration = Duration::from_secs(15);
+/// How many different opens of one session a rank may be behind.
+const MAX_KINDS: usize = 16;
 
 pub(super) struct Opens {
     sessions: Rc<Sessions>,
-    /// Only those that some rank has yet to make.
-    uneven: RefCell<HashMap<(SessionId, RankGroup), Uneven>>,
+    /// Each kind of open of a session, while some rank has yet to make any of them. The latest is the last.
+    uneven: RefCell<HashMap<(SessionId, RankGroup), Vec<Kind>>>,
     is_sweeping: Cell<bool>,
 }
 
-struct Uneven {
+/// The plain opens of a session, or its forks with the same arguments.
+struct Kind {
     tally: OpenTally,
     /// A rank that is several opens behind gets this one each time, since the others are superseded.
     latest: Rc<Open>,
@@ -59,9 +60,6 @@ impl Opens {
             return timeout_at(deadline, open.outcome.wait()).await.map_err(late)?.clone();
         }
         let outcome = commit(opening.into()).await;
-        if outcome.is_err() {
-            self.forget_if(&session, part, |latest| Rc::ptr_eq(latest, &open));
-        }
         open.outcome.set(outcome.clone()).expect("only the first rank sets it");
         outcome
     }
@@ -79,17 +77,28 @@ impl Opens {
     /// The open that this call is part of, and whether another rank has begun it.
     fn join(self: &Rc<Self>, part: Part, opening: &Opening) -> (Rc<Open>, bool) {
         let (mut uneven, key) = (self.uneven.borrow_mut(), (opening.session(), part.group()));
-        let stands = |it: &Uneven| it.latest.handle().is_none_or(|it| self.sessions.is_current(&key.0, &it));
-        let (mut tally, latest) = match uneven.remove(&key).filter(|it| it.latest.is(opening) && stands(it)) {
-            Some(Uneven { tally, latest }) => (tally, Some(latest)),
-            None => (OpenTally::new(part.ranks()), None),
+        let stands = |kinds: &Vec<Kind>| match latest(kinds).outcome.get() {
+            Some(Ok(Response::Session(handle))) => self.sessions.is_current(&key.0, handle),
+            Some(_) => latest(kinds).began.elapsed() < MAX_LAG,
+            None => true,
         };
-        let follows = tally.follows(part);
-        let begin =
-            || Rc::new(Open { opening: opening.clone(), began: Instant::now(), outcome: SetOnce::new() });
-        let open = latest.filter(|_| follows).unwrap_or_else(begin);
-        if !tally.is_even() {
-            uneven.insert(key, Uneven { tally, latest: open.clone() });
+        let mut kinds = uneven.remove(&key).filter(stands).unwrap_or_default();
+        let place = kinds.iter().position(|it| it.latest.is(opening));
+        let followed = place.filter(|&place| kinds[place].tally.is_behind(part));
+        let place = followed.unwrap_or_else(|| {
+            let tally = place.map_or_else(|| OpenTally::new(part.ranks()), |place| kinds.remove(place).tally);
+            let open = Open { opening: opening.clone(), began: Instant::now(), outcome: SetOnce::new() };
+            kinds.push(Kind { tally, latest: Rc::new(open) });
+            kinds.len() - 1
+        });
+        let (follows, open) = (kinds[place].tally.follows(part), kinds[place].latest.clone());
+        // A rank that has caught up here will not make the earlier opens that it has left out.
+        if !kinds[place].tally.is_behind(part) {
+            kinds.extract_if(..place, |it| it.tally.is_behind(part)).for_each(drop);
+        }
+        kinds.drain(..kinds.len().saturating_sub(MAX_KINDS));
+        if !kinds.iter().all(|it| it.tally.is_even()) {
+            uneven.insert(key, kinds);
             if !self.is_sweeping.replace(true) {
                 spawn_local(self.clone().sweep());
             }
@@ -99,7 +108,7 @@ impl Opens {
 
     fn forget_if(&self, session: &SessionId, part: Part, is_meant: impl FnOnce(&Rc<Open>) -> bool) {
         let (mut uneven, key) = (self.uneven.borrow_mut(), (session.clone(), part.group()));
-        if uneven.get(&key).is_some_and(|it| is_meant(&it.latest)) {
+        if uneven.get(&key).is_some_and(|kinds| is_meant(latest(kinds))) {
             uneven.remove(&key);
         }
     }
@@ -108,11 +117,15 @@ impl Opens {
         while !self.uneven.borrow().is_empty() {
             sleep(MAX_LAG).await;
             let mut uneven = self.uneven.borrow_mut();
-            uneven.retain(|_, it| it.latest.began.elapsed() < MAX_LAG);
+            uneven.retain(|_, kinds| latest(kinds).began.elapsed() < MAX_LAG);
             uneven.shrink_to_fit();
         }
         self.is_sweeping.set(false);
     }
+}
+
+fn latest(kinds: &[Kind]) -> &Rc<Open> {
+    &kinds.last().expect("no empty list is kept").latest
 }
 
 impl Open {

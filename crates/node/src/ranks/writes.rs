@@ -17,6 +17,7 @@ use tensorkeel_protocol::ranks::{Barrier, check_agreement, check_engine};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::fallbacks::Fallbacks;
 use super::opens::Opens;
 use super::rosters::Rosters;
 use crate::engines::{Engine, FateReport, Presence, Reservation, Share, SharedDraft};
@@ -25,6 +26,7 @@ use crate::session_lock::{SessionLock, SessionLocks};
 pub(super) struct Writes {
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
+    fallbacks: Rc<Fallbacks>,
     barriers: RefCell<HashMap<Subject, Barrier<Waiting>>>,
     /// Keeps an append from passing an earlier one that is still being put together.
     order: SessionLocks,
@@ -71,9 +73,9 @@ enum Outcome {
 }
 
 impl Writes {
-    pub(super) fn new(opens: Rc<Opens>, rosters: Rc<Rosters>) -> Self {
+    pub(super) fn new(opens: Rc<Opens>, rosters: Rc<Rosters>, fallbacks: Rc<Fallbacks>) -> Self {
         let (barriers, order, last_call) = Default::default();
-        Self { opens, rosters, barriers, order, last_call }
+        Self { opens, rosters, fallbacks, barriers, order, last_call }
     }
 
     pub(super) async fn write(
@@ -94,7 +96,19 @@ impl Writes {
         let outcome = match self.wait(part, call).await {
             Woken::With(outcome) => outcome,
             Woken::ToLead(calls, others, place) => {
-                let outcome = self.lead(engine, part, calls, place, serve).await;
+                let destination = calls[0].write.destination();
+                let step = self.lead(engine, part, calls, place, serve);
+                let outcome = match destination.session() {
+                    Some(session) => self.fallbacks.watch(session, part, step).await,
+                    None => step.await,
+                };
+                // The step is taken with this rank's views and drafts, which end with its connection.
+                let outcome = outcome.map_err(|error| match error {
+                    Error::Invalid(_) if engine.presence().has_left() => {
+                        Error::Unavailable("rank 0 has left amid this write".into())
+                    }
+                    error => error,
+                });
                 others.into_iter().for_each(|waker| drop(waker.send(Woken::With(outcome.clone()))));
                 outcome
             }

@@ -69,9 +69,14 @@ impl OpenTally {
 
     /// Counts an open. Returns whether another rank has made it already.
     pub fn follows(&mut self, part: Part) -> bool {
-        let own = self.0[part.rank()];
+        let follows = self.is_behind(part);
         self.0[part.rank()] += 1;
-        self.0.iter().enumerate().any(|(rank, &opens)| rank != part.rank() && opens > own)
+        follows
+    }
+
+    /// Whether another rank has made more opens.
+    pub fn is_behind(&self, part: Part) -> bool {
+        self.0.iter().any(|&opens| opens > self.0[part.rank()])
     }
 
     /// Whether every rank has made every open.

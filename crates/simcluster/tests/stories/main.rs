@@ -26,6 +26,7 @@ mod overload;
 mod overview;
 mod packing;
 mod parity;
+mod rank_outcomes;
 mod ranks;
 mod recovered;
 mod retention;

@@ -12,25 +12,25 @@ use tensorkeel_simkernel::Host;
 use tokio::time::{Instant, sleep, timeout};
 
 const RANKS: u32 = 4;
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// The lengths of parts that travel in their calls, and that are written in place. Both end inside a cache line.
-const SIZES: [usize; 2] = [40, 40_008];
+pub(crate) const SIZES: [usize; 2] = [40, 40_008];
 
 async fn connect(host: usize, rank: u32) -> Result<Cache> {
     connect_as("", host, rank).await
 }
 
-async fn connect_as(engine: &str, host: usize, rank: u32) -> Result<Cache> {
+pub(crate) async fn connect_as(engine: &str, host: usize, rank: u32) -> Result<Cache> {
     let client = Client::connect(format!("/run/host-{host}")).await?;
     Ok(client.with_timeout(TIMEOUT).cache(NAMESPACE)?.for_rank_of(engine, rank, RANKS)?)
 }
 
-async fn engine(host: usize) -> Result<Vec<Cache>> {
+pub(crate) async fn engine(host: usize) -> Result<Vec<Cache>> {
     try_join_all((0..RANKS).map(|rank| connect(host, rank))).await
 }
 
 /// One rank after the other, in any order.
-async fn open(engine: &[Cache], name: &str) -> Result<Vec<Session>> {
+pub(crate) async fn open(engine: &[Cache], name: &str) -> Result<Vec<Session>> {
     let (mut handles, first) = (Vec::new(), random_range(0..engine.len()));
     for cache in engine.iter().cycle().skip(first).take(engine.len()) {
         handles.push(cache.open(name).await?);
@@ -39,30 +39,30 @@ async fn open(engine: &[Cache], name: &str) -> Result<Vec<Session>> {
     Ok(handles)
 }
 
-fn parts(rank: usize, numbers: Range<u64>, len: usize) -> Vec<(Key, Bytes)> {
+pub(crate) fn parts(rank: usize, numbers: Range<u64>, len: usize) -> Vec<(Key, Bytes)> {
     numbers.map(|number| (key(number), block(number << 8 | rank as u64, len).1)).collect()
 }
 
-fn keys(numbers: Range<u64>) -> Vec<Key> {
+pub(crate) fn keys(numbers: Range<u64>) -> Vec<Key> {
     numbers.map(key).collect()
 }
 
-fn contents(view: &Blocks) -> Vec<(Key, Bytes)> {
+pub(crate) fn contents(view: &Blocks) -> Vec<(Key, Bytes)> {
     view.iter().map(|it| (Key::new(it.key()).unwrap(), it.data().to_vec().into())).collect()
 }
 
-async fn append(handles: &[Session], numbers: Range<u64>, len: usize) -> Vec<Result<(), Error>> {
+pub(crate) async fn append(handles: &[Session], numbers: Range<u64>, len: usize) -> Vec<Result<(), Error>> {
     let append = async |(rank, handle): (_, &Session)| {
         handle.append(parts(rank, numbers.clone(), len)).await.map(drop)
     };
     join_all(handles.iter().enumerate().map(append)).await
 }
 
-fn all_stored(outcomes: Vec<Result<(), Error>>) -> Result<()> {
+pub(crate) fn all_stored(outcomes: Vec<Result<(), Error>>) -> Result<()> {
     Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
 }
 
-async fn expect(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize) -> Result<()> {
+pub(crate) async fn expect(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize) -> Result<()> {
     for (rank, cache) in engine.iter().enumerate() {
         let view = cache.read(name).await?;
         view.verify()?;

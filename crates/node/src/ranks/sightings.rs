@@ -1,0 +1,114 @@
+//! Remembers which version of each key an engine's ranks have lately found, so that a later rank is given no other.
+//!
+//! A key has several versions if several hosts have computed it. Which one a search finds depends on what is local, and
+//! the first rank's search changes that. Nothing here pins a block or answers a search.
+
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+use tensorkeel_core::engine::Part;
+use tensorkeel_core::{KeyHash, Namespace, Version};
+use tokio::time::Instant;
+
+use super::MAX_LAG;
+
+/// The most keys of one generation. Its table then takes about 30 MB.
+const MAX_KEYS: usize = 300_000;
+
+/// In two generations, so that forgetting costs nothing for each key.
+#[derive(Default)]
+pub(super) struct Sightings {
+    young: HashMap<(u64, KeyHash), Sighting>,
+    old: HashMap<(u64, KeyHash), Sighting>,
+    young_since: Option<Instant>,
+}
+
+/// The ranks that are given one answer.
+#[derive(Clone, Copy)]
+pub(super) struct Readers {
+    /// Stands for their namespace and their engine.
+    scope: u64,
+    /// A bit for each of them,
+    ranks: u64,
+    /// and for each rank of their engine.
+    all: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    version: Version,
+    /// A bit for each rank that has been answered while another has not.
+    ahead: u64,
+}
+
+impl Sightings {
+    /// The version that the engine has last found.
+    pub(super) fn version(&mut self, readers: Readers) -> impl Fn(KeyHash) -> Option<Version> {
+        self.age();
+        let this = &*self;
+        move |key| this.get(readers, key).map(|it| it.version)
+    }
+
+    /// Notes that `readers` are answered with `blocks`. Gives the place of the first that they must miss, if any.
+    ///
+    /// They must if ranks that are ahead have another version. A rank that asks again is given the new one.
+    pub(super) fn note(&mut self, readers: Readers, blocks: &[(KeyHash, Version)]) -> Option<usize> {
+        self.age();
+        let mut end = None;
+        for (place, &(key, version)) in blocks.iter().enumerate() {
+            let mut sighting = match self.get(readers, key) {
+                Some(known) if known.version == version => known,
+                Some(known) if known.ahead != 0 && readers.ranks & !known.ahead != 0 => {
+                    end.get_or_insert(place);
+                    known
+                }
+                _ if end.is_some() => continue,
+                _ => Sighting { version, ahead: 0 },
+            };
+            sighting.ahead |= readers.ranks;
+            if sighting.ahead == readers.all {
+                sighting.ahead = 0;
+            }
+            self.young.insert((readers.scope, key), sighting);
+        }
+        end
+    }
+
+    /// For keys that the engine has stored anew.
+    pub(super) fn forget(&mut self, readers: Readers, keys: impl Iterator<Item = KeyHash>) {
+        for key in keys {
+            self.young.remove(&(readers.scope, key));
+            self.old.remove(&(readers.scope, key));
+        }
+    }
+
+    fn get(&self, readers: Readers, key: KeyHash) -> Option<Sighting> {
+        self.young.get(&(readers.scope, key)).or_else(|| self.old.get(&(readers.scope, key))).copied()
+    }
+
+    fn age(&mut self) {
+        let age = self.young_since.get_or_insert_with(Instant::now).elapsed();
+        if age >= MAX_LAG || self.young.len() >= MAX_KEYS {
+            let young = std::mem::take(&mut self.young);
+            self.old = if age < 2 * MAX_LAG { young } else { HashMap::default() };
+            self.young_since = Some(Instant::now());
+        }
+    }
+}
+
+impl Readers {
+    /// The rank with `part` alone.
+    pub(super) fn new(namespace: &Namespace, part: Part) -> Self {
+        let scope = FixedState::default().hash_one((namespace, part.group()));
+        Self { scope, ranks: 1 << part.rank(), all: u64::MAX >> (64 - part.ranks()) }
+    }
+
+    pub(super) fn and(self, rank: usize) -> Self {
+        Self { ranks: self.ranks | 1 << rank, ..self }
+    }
+
+    pub(super) fn are_all(self) -> bool {
+        self.ranks == self.all
+    }
+}
