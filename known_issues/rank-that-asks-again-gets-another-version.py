@@ -4,6 +4,7 @@ Rank 0 has found a block, which is then freed and stored anew with other bytes. 
 """
 
 # Seconds: 5
+# Needs: nothing
 
 import tensorkeel as tk
 from scene import BINARY, NAMESPACE, exit_with

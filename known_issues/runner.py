@@ -146,8 +146,8 @@ def is_at_hand(need: str) -> bool:
         return can_try and subprocess.run([*ISOLATED, "true"], capture_output=True).returncode == 0
     if need == "engines":
         return (ROOT / ".tools/engines/bin/python").exists()
-    if need == "peft":
-        return any(ROOT.glob(".tools/engines/lib/*/site-packages/peft"))
+    if need in ("kernels", "peft"):
+        return any(ROOT.glob(f".tools/engines/lib/*/site-packages/{need}"))
     if need == "RELEASE_CHECKOUT":
         return need in os.environ
     return shutil.which(need, path=PATH) is not None
