@@ -611,3 +611,46 @@ def test_the_hooks_by_which_transformers_records_states_end_no_sharing(hosts):
     model(torch.tensor([tokens]), output_hidden_states=True)
 
     assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [0, 96]
+
+
+def test_a_model_that_compressed_tensors_rounds_shares_with_those_that_round_alike(hosts):
+    from compressed_tensors import quantization
+
+    def rounding_to(bits):
+        inputs = {"num_bits": bits, "strategy": "token", "dynamic": True}
+        groups = {"all": quantization.QuantizationScheme(targets=["Linear"], input_activations=inputs)}
+        config = quantization.QuantizationConfig(config_groups=groups)
+        quantization.apply_quantization_config(model := small("llama"), config)
+        return hosts(model)[0]
+
+    def cached(sessions):
+        turn = sessions.restore(None, tokens := prompt("rounded", 100))
+        turn.save(generate(sessions.model, tokens, turn.cache))
+        return turn.cached_tokens
+
+    assert [cached(rounding_to(bits)) for bits in (8, 8, 4)] == [0, 96, 0]
+    (sessions := rounding_to(8)).model.apply(quantization.disable_quantization)
+    assert cached(sessions) == 0
+
+
+@pytest.mark.parametrize("replaced", [None, "function", "forward"])
+def test_a_function_that_the_package_kernels_has_only_wrapped_ends_no_sharing(hosts, replaced):
+    def unrotated(queries, keys, *_):
+        return queries, keys
+
+    function = unrotated if replaced == "function" else modeling_llama.apply_rotary_pos_emb
+
+    class Func(torch.nn.Module):
+        """As `use_kernel_forward_from_hub` makes it."""
+
+        __module__ = "kernels.layer.layer"
+
+        def forward(self, *arguments):
+            return function(*arguments)
+
+    with patch.object(modeling_llama, "apply_rotary_pos_emb", Func()) as wrapper:
+        if replaced == "forward":
+            wrapper.forward = unrotated
+        cached = [take_turn(it, prompt(f"kernels {replaced}", 100))[1] for it in hosts(small("llama"))]
+
+    assert cached == [0, 0 if replaced else 96]

@@ -21,6 +21,8 @@ from tensorkeel.engines.fingerprints import Watch, digest_of, hash_of
 _LIBRARIES = frozenset({"accelerate", "peft", "tensorkeel", "torch", "transformers"})
 _FOLDERS_CODE = "transformers_modules"
 _INCIDENTAL = re.compile(r"^_|cached|_token_id$")
+# By these, `compressed_tensors` decides how a layer rounds.
+_ROUNDING = ("quantization_scheme", "quantization_status", "quantization_enabled")
 _LOOKING = threading.Lock()
 
 logger = logging.getLogger("tensorkeel")
@@ -75,6 +77,7 @@ def modules_of(model: Any) -> str:
         elif "_orig_mod" not in one._modules:  # `torch.compile` adds that.
             found.append(kind.__name__)
         found += _numbers(one)
+        found += [(name, repr(vars(one)[name])) for name in _ROUNDING if name in vars(one)]
         if isinstance(one, PreTrainedModel):
             found += _numbers(one.config)
     return identity.digest(found)
@@ -135,12 +138,17 @@ def _is_known(code: Any, module: Any = None) -> bool:
     """A wrapper may have taken the `__module__` of what it wraps, so this goes by its globals."""
     if code is None or getattr(code, "__func__", code) is getattr(type(module), "forward", None):
         return True
+    package = _package(getattr(code, "__globals__", {}).get("__name__", type(code).__module__))
     if isinstance(code, partial):
         is_known = _is_known(code.func, module)
+    elif package == "kernels" and isinstance(code, torch.nn.Module):
+        # Once it is installed, it makes a layer around each function for which a kernel could be asked.
+        inner = [cell.cell_contents for cell in getattr(code.forward, "__closure__", None) or ()]
+        is_known = bool(inner) and all(_is_known(it, code) for it in (*inner, vars(code).get("forward")))
+    elif package == "compressed_tensors":
+        is_known = getattr(code, "__name__", None) != "_hook"  # That one calls a hook of the caller's.
     else:
-        is_known = (
-            _package(getattr(code, "__globals__", {}).get("__name__", type(code).__module__)) in _LIBRARIES
-        )
+        is_known = package in _LIBRARIES
     return is_known and _is_known(getattr(code, "__wrapped__", None), module)
 
 
