@@ -313,6 +313,7 @@ def test_a_request_that_was_looked_up_before_a_reset_loads_nothing():
         {"pictures": {"mm_processor_kwargs": {"size": 8}}},
         {"processor": '{"size": 8}'},
         {"other_config": '{"rope_parameters": {"rope_type": "default", "rope_theta": 8.0}}'},
+        {"other_config": '{"rope_theta": 8.0}'},
     ],
 )
 def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_path, other):
@@ -320,6 +321,8 @@ def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_pa
 
     def mark(length=256, pictures=None, processor="{}", other_config="{}", servers="a"):
         settings = json.loads((TINY / "config.json").read_text()) | json.loads(other_config)
+        if "rope_theta" in json.loads(other_config):
+            settings.pop("rope_parameters", None)
         (tmp_path / "config.json").write_text(json.dumps(settings))
         (tmp_path / "preprocessor_config.json").write_text(processor)
         model = ModelConfig(str(TINY), max_model_len=length, hf_config_path=str(tmp_path))

@@ -13,7 +13,7 @@ import torch
 import vllm.config
 from harness.models import TINY, TINY_RETRAINED
 from tensorkeel.engines.identity import LMCACHE_MARK
-from tensorkeel.engines.vllm import layout, lmcache_salts, settings, stamps
+from tensorkeel.engines.vllm import layout, lmcache_salts, settings, stamps, variations
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 from tensorkeel.engines.vllm.finder import Finder
 from tensorkeel.engines.vllm.groups import Groups
@@ -89,6 +89,7 @@ def test_a_quantized_cache_is_known_by_its_gpu(config, dtype, gpus):
 def test_lmcache_s_name_has_the_gpu_also_where_its_server_must_name_the_weights(config, monkeypatch):
     monkeypatch.setattr(layout, "weights", lambda _: None)
     assert names(config, H100)[1] == names(config, B200)[1]
+    assert names(config)[1].endswith(LMCACHE_MARK)
     config.cache_config.cache_dtype = "fp8"
 
     (_, one), (_, other) = names(config, MI300X), names(config, MI355X)
@@ -315,3 +316,12 @@ def test_a_request_that_runs_across_a_reload_stores_nothing_through_vllm_s_copy(
     stores = connector.build_connector_meta(step).requests
 
     assert [(store.direction, store.cache_salt) for store in stores] == ([] if event else [("STORE", "")])
+
+
+def test_a_rank_without_a_tower_is_no_witness_against_one_that_has_it(config):
+    def kind(**widths):
+        layers = {name: torch.nn.Linear(4, width) for name, width in widths.items()}
+        return variations.of_tensors(config, torch.nn.ModuleDict(layers))
+
+    assert kind(text=4, tower=4) == kind(text=4, tower=4)
+    assert len({kind(text=4), kind(text=4, tower=4), kind(text=4, tower=2)}) == 3

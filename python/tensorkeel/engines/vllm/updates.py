@@ -167,7 +167,8 @@ class RankWeights:
             version = identity.weights_at(config.model_config.model)
             first = Tensors(version, reloads.contents(worker.get_model()))
             rank = config.parallel_config.rank % config.parallel_config.world_size
-            self._witnesses = Witnesses(self.layer_options, rank, variations.of_tensors(config), first)
+            kind = variations.of_tensors(config, worker.get_model())
+            self._witnesses = Witnesses(self.layer_options, rank, kind, first)
             worker.reload_weights = partial(self._reload, worker.reload_weights, loads, self._witnesses)
         return outcome
 

@@ -37,8 +37,10 @@ def of(config: Any, specs: Sequence[Any] = ()) -> dict[str, object]:
     )
 
 
-def of_tensors(config: Any) -> str:
-    """What decides how a worker divides and arranges its weights."""
+def of_tensors(config: Any, model: torch.nn.Module) -> str:
+    """Which weights a worker has, and what decides how it divides and arranges them."""
+    # Settings that change no page may still leave a tower out, or divide it otherwise.
+    shapes = {name.replace(".base_layer.", "."): list(it.shape) for name, it in model.named_parameters()}
     parallel = config.parallel_config
     shares = [parallel.tensor_parallel_size, parallel.world_size, envs.VLLM_PP_LAYER_PARTITION]
     if config.model_config.is_moe:
@@ -50,7 +52,7 @@ def of_tensors(config: Any) -> str:
         torch.cpu.get_capabilities() if current_platform.is_cpu() else 0,
     ]
     return identity.digest(
-        [of(config), config.model_config.max_model_len, bool(config.lora_config), shares, kernels]
+        [of(config), config.model_config.max_model_len, bool(config.lora_config), shares, kernels, shapes]
     )
 
 
