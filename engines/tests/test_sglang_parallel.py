@@ -1,11 +1,16 @@
 """Tensor parallelism in SGLang: the ranks share one record, in which each has its part of every block."""
 
+import json
 import re
+from urllib.error import HTTPError
 
+import pytest
+import torch
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.sglang_server import Sglang
 from recording import calls
+from safetensors.torch import load_file
 from support import altered, cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
 from test_sglang_identity import ADMIN_KEY, send
@@ -52,7 +57,7 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
 
 
 def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():
-    with cluster_of(1) as cluster:
+    with cluster_of(2) as cluster:
         flags = [*TWO_RANKS, "--admin-api-key", ADMIN_KEY]
         engine = Sglang(TINY, cluster.socket(0), flags=flags, module="sglang_meddling")
         with running(engine):
@@ -76,6 +81,9 @@ def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():
             assert cached == 0
             assert take_turn() == (right, 640)
 
+            tensors = load_file(TINY_RETRAINED / "model.safetensors") | {"hides_the_norm": torch.ones(1)}
+            assert_refuses(engine, cluster.connect(0), "1", tensors)
+
 
 def test_a_pipeline_that_switches_beside_a_request_keeps_no_page_of_the_old_weights():
     with cluster_of(2) as cluster:
@@ -92,3 +100,29 @@ def test_a_pipeline_that_switches_beside_a_request_keeps_no_page_of_the_old_weig
                 under_way.read()
 
             assert engine.generate(tokens) == engine.generate(tokens, cache_salt="cold")
+
+            for layer in (3, 0):
+                tensors = load_file(TINY / "model.safetensors")
+                del tensors[f"model.layers.{layer}.self_attn.k_proj.weight"]
+                assert_refuses(engine, client, str(layer), tensors)
+            before = engine.generate(tokens)[0]
+            send(engine, "POST", "/update_weights_from_disk", {"model_path": str(old)})
+            assert engine.generate(tokens)[0] != before
+
+
+def assert_refuses(engine, client, version, tensors):
+    """A switch to ``tensors`` fails on one rank, and changes no other."""
+
+    def state(salt):
+        path = json.loads(send(engine, "GET", "/model_info"))["model_path"]
+        return path, engine.generate(prompt(version, 100), 6, cache_salt=salt)
+
+    files = {"config.json": (TINY / "config.json").read_bytes()}
+    client.publish("partial", version, tensors | files, timeout=120)
+    before, partial = state("before"), checkout(client, "partial", version)
+
+    with pytest.raises(HTTPError) as refusal:
+        send(engine, "POST", "/update_weights_from_disk", {"model_path": str(partial)})
+
+    assert "tensorkeel cannot load" in refusal.value.read().decode()
+    assert state("after") == before

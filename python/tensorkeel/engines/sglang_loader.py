@@ -2,7 +2,8 @@
 
 import os
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, cast
 
@@ -33,16 +34,16 @@ def weights_of(loader: Any, source: Any) -> Tensors:
     return cast(Tensors, loader._filter_mtp_weights(tensors, source.prefix, draft))
 
 
-def on_all_ranks(opened: Callable[[], Tensors]) -> Tensors:
+@contextmanager
+def on_all_ranks() -> Iterator[None]:
     """Fails on every rank if it fails on one, which would keep old weights beside the others' new ones."""
     try:
-        tensors = opened()
+        yield
     except Exception as error:
         control_request_all_gather_object(repr(error))
         raise
     if failure := next(filter(None, control_request_all_gather_object(None)), None):
-        raise ValueError(f"another rank cannot open these weights: {failure}")
-    return tensors
+        raise ValueError(f"another rank cannot load these weights: {failure}")
 
 
 def unstacked(tensors: Tensors, config: Any) -> Tensors:

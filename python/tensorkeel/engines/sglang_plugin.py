@@ -6,7 +6,7 @@ SGLang loads this by itself.
 import os
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -40,6 +40,8 @@ class Process:
     """The `ModelConfig` of the model that is being loaded."""
     is_switching: bool = False
     """Whether all ranks are about to open the model's next weights."""
+    is_refilling: bool = False
+    """Whether all have opened them, and are about to fill the model with them."""
 
     def show_sharing(self) -> None:
         """Brings the gauge up to date."""
@@ -64,8 +66,8 @@ def register() -> None:
     HookRegistry.register(f"{managers}.scheduler.Scheduler.flush_cache", _after_flush, HookType.AFTER)
     runner = "sglang.srt.model_executor.model_runner_components.weight_updater.WeightUpdater"
     HookRegistry.register(f"{runner}.update_weights_from_disk", _around_reload, HookType.AROUND)
+    HookRegistry.register(f"{updater}.update_weights_from_disk", _around_switch, HookType.AROUND)
     for request in (
-        f"{updater}.update_weights_from_disk",
         f"{updater}.end_weight_update",
         f"{updater}.update_weights_from_ipc",
         f"{updater}.resume_memory_occupation",
@@ -142,13 +144,13 @@ def _is_checkout(path: str) -> bool:
 def _around_reading(read: Callable[..., Any], loader: Any, source: Any, **options: Any) -> Any:
     from tensorkeel.engines import sglang_loader
 
-    def opened() -> Any:
-        if not _is_checkout(source.model_or_path):
-            return read(loader, source, **options)
-        return sglang_loader.weights_of(loader, source)
-
     is_switching, process.is_switching = process.is_switching, False
-    tensors = sglang_loader.on_all_ranks(opened) if is_switching else opened()
+    with sglang_loader.on_all_ranks() if is_switching else nullcontext():
+        if _is_checkout(source.model_or_path):
+            tensors = sglang_loader.weights_of(loader, source)
+        else:
+            tensors = read(loader, source, **options)
+    process.is_refilling |= is_switching
     process.has_read_checkout |= _is_checkout(source.model_or_path)
     return sglang_loader.unstacked(tensors, source.model_config)
 
@@ -161,7 +163,7 @@ def _loading(config: Any) -> Iterator[None]:
     try:
         yield
     finally:
-        process.loading, process.is_switching = outer, False
+        process.loading, process.is_switching, process.is_refilling = outer, False, False
         detach_kept()
 
 
@@ -172,14 +174,16 @@ def _around_load(load: Callable[..., Any], *arguments: Any, **options: Any) -> A
 
 def _around_filling(load: Callable[..., Any], model: Any, *arguments: Any, **options: Any) -> Any:
     config, is_whole = process.loading, options.get("validate_complete", True)
+    is_refilling, process.is_refilling = process.is_refilling, False
     # A draft borrows parameters from its model, and decides no token.
     if not (config and is_whole and _is_checkout(config.model_path)) or config.is_draft_model:
         return load(model, *arguments, **options)
     from sglang.srt.runtime_context import get_parallel
 
     from tensorkeel.engines.sglang_filling import filling
+    from tensorkeel.engines.sglang_loader import on_all_ranks
 
-    with filling(model, config, get_parallel().pp_size):
+    with on_all_ranks() if is_refilling else nullcontext(), filling(model, config, get_parallel().pp_size):
         return load(model, *arguments, **options)
 
 
@@ -206,11 +210,28 @@ def _around_reload(reload: Callable[..., Any], updater: Any, *arguments: Any, **
     return answer
 
 
+def _around_switch(update: Callable[..., Any], manager: Any, request: Any) -> Any:
+    from sglang.srt.runtime_context import get_parallel
+
+    from tensorkeel.engines.sglang_stages import stage
+
+    def switch(request: Any) -> Any:
+        return _after_update(update(manager, request))
+
+    if get_parallel().pp_size == 1:
+        return switch(request)
+    return stage.handle(switch, manager, request)
+
+
 async def _around_asking(ask: Callable[..., Any], manager: Any, request: Any) -> Any:
     """Before a pipeline switches, while new requests are held back, a flush waits for all of its stages."""
+    from tensorkeel.engines.sglang_stages import switch_all
+
     backend = str(manager.config_value("hicache_storage_backend_extra_config"))
     is_ours = "tensorkeel" in backend or _is_checkout(request.model_path)
-    if is_ours and request.flush_cache and manager.config_value("pp_size") > 1:
+    if not is_ours or manager.config_value("pp_size") == 1:
+        return await ask(manager, request)
+    if request.flush_cache:
         flushed = await manager.flush_cache(timeout_s=_PIPELINE_TIMEOUT_S)
         if not flushed.success:
             return (
@@ -218,7 +239,7 @@ async def _around_asking(ask: Callable[..., Any], manager: Any, request: Any) ->
                 f"The weights are unchanged, since the cache cannot be flushed. {flushed.message}",
                 0,
             )
-    return await ask(manager, request)
+    return await switch_all(ask, manager, request)
 
 
 def _around_flush(flush: Callable[..., Any], manager: Any, request: Any, *outcome: Any) -> Any:
