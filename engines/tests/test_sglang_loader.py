@@ -15,7 +15,7 @@ from sglang.srt.configs.load_config import LoadConfig
 from sglang.srt.model_loader import loader as loaders
 from support import cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
-from tensorkeel.engines.sglang_filling import filling
+from tensorkeel.engines.sglang_filling import filling, sees_every_gap
 from tensorkeel.engines.sglang_loader import weights_of
 from transformers import AutoConfig, AutoModelForCausalLM
 
@@ -120,3 +120,44 @@ def test_a_later_load_must_fill_all_that_the_first_did_even_if_with_the_same_val
         load(left_out)
 
     assert all((tensor == 2).all() for tensor in (layer.weight, layer.bias, layer.w13_weight))
+
+
+@pytest.mark.parametrize("is_falcon", [True, False])
+def test_only_a_norm_that_sglang_never_calls_may_stay_unfilled(is_falcon):
+    from sglang.srt.models.falcon_h1 import FalconH1HybridAttentionDecoderLayer
+
+    model = torch.nn.Sequential(layer := torch.nn.Module())
+    layer.q_norm, layer.k_norm = torch.nn.RMSNorm(4), torch.nn.RMSNorm(4)
+    if is_falcon:
+        layer.__class__ = FalconH1HybridAttentionDecoderLayer
+
+    with (
+        nullcontext() if is_falcon else pytest.raises(ValueError, match="k_norm"),
+        filling(model, SimpleNamespace(model_path="folder", is_generation=False), 1),
+    ):
+        pass
+
+    assert all((it == 1).all() for it in model.parameters())
+
+
+@pytest.mark.parametrize("change", ["lora", "transposed"])
+def test_a_gap_is_seen_under_an_adapter_and_not_ruled_out_in_a_rearranged_weight(change):
+    from sglang.srt.lora.layers import BaseLayerWithLoRA
+
+    model = torch.nn.Sequential(layer := torch.nn.Linear(4, 6, bias=False))
+    layer.output_partition_sizes = [2, 2, 2]
+
+    def load(rows):
+        with filling(model, SimpleNamespace(model_path="folder", is_generation=False), 1):
+            layer.weight.data[:rows] = 2
+
+    load(6)
+    if change == "lora":
+        model[0] = BaseLayerWithLoRA(layer, None)
+        with pytest.raises(ValueError, match="tensorkeel cannot load"):
+            load(4)
+    else:
+        layer.weight = torch.nn.Parameter(layer.weight.t())
+    load(6)
+
+    assert sees_every_gap(model) == (change == "lora")

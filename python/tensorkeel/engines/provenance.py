@@ -19,8 +19,7 @@ FIRST = "first"
 """Stands for the weights with which the engine started."""
 
 _REMEMBERED = 64
-# A load that leaves a weight unfilled fails, and the model uses none of the others.
-_DISPENSABLE = r"\.weight$|\.inv_freq$|(^|\.)mtp\."
+_UNUSED = r"\.inv_freq$|(^|\.)mtp\."
 
 _given: defaultdict[Path, set[str]] = defaultdict(set)
 """By checkout, the tensors that our loader has given since the start, or since an update began."""
@@ -45,10 +44,14 @@ class Provenance:
         """The engine is about to read weights with its loader."""
         self._loads.begin()
 
-    def end_update(self, model: torch.nn.Module) -> None:
-        """The engine has loaded all that it has read, in the way in which it does at its start."""
+    def end_update(self, model: torch.nn.Module, *, is_filled: bool = True) -> None:
+        """The engine has loaded all that it has read, in the way in which it does at its start.
+
+        Unless a check has shown that the model ``is_filled``, the version may lack no weight.
+        """
+        dispensable = rf"{_UNUSED}|\.weight$" if is_filled else _UNUSED
         # With fewer tensors than at the start, the others would be those of some earlier version.
-        if self._loads.lacks_tensors(_DISPENSABLE) or not (name := self._loads.version()):
+        if self._loads.lacks_tensors(dispensable) or not (name := self._loads.version()):
             return
         if found := digest_of(model):
             self._names.pop(found, None)

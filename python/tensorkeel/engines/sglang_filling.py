@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import accumulate
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 
@@ -18,8 +18,11 @@ Part = tuple[str, tuple[int, ...]]
 
 _INTEGERS = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 _MARK, _MARKED_ELEMENTS = 0x7A5C_3B1D_69E4_27F3, 16
+# By class, the layers that SGLang makes and never calls. No checkpoint has their weights.
+_UNUSED = {"FalconH1HybridAttentionDecoderLayer": ("q_norm", "k_norm")}
 
 _filled_at_first: WeakKeyDictionary[torch.nn.Module, set[Part]] = WeakKeyDictionary()
+_partly_checked: WeakSet[torch.nn.Module] = WeakSet()
 
 
 @contextmanager
@@ -50,6 +53,13 @@ def filling(model: torch.nn.Module, config: Any, stages: int) -> Iterator[None]:
         _filled_at_first[model] = {
             part for part, start in after.items() if part in needed or not start.equal(before[part])
         }
+    elif known - after.keys():
+        _partly_checked.add(model)
+
+
+def sees_every_gap(model: torch.nn.Module) -> bool:
+    """A later load is not checked where a kernel has given a parameter another name or shape."""
+    return model not in _partly_checked
 
 
 def _is_needed(model: torch.nn.Module, name: str, config: Any, stages: int) -> bool:
@@ -57,7 +67,9 @@ def _is_needed(model: torch.nn.Module, name: str, config: Any, stages: int) -> b
     path = name.split(".")
     if not path[-1].endswith(("weight", "weight_packed")):
         return False
-    owners = (model.get_submodule(".".join(path[:end])) for end in range(len(path)))
+    owners = [model.get_submodule(".".join(path[:end])) for end in range(len(path))]
+    if any(part in _UNUSED.get(type(owner).__name__, ()) for owner, part in zip(owners, path, strict=True)):
+        return False
     if any(getattr(owner, "is_kv_shared_layer", False) for owner in owners):
         return False
     if stages > 1:
@@ -76,8 +88,10 @@ def _starts(model: torch.nn.Module) -> dict[Part, torch.Tensor]:
         if type(data) is not torch.Tensor or data.is_meta or not data.numel():
             continue
         data = torch.atleast_1d(data).view(_INTEGERS[data.itemsize])
-        for row in _first_rows(model.get_submodule(name.rpartition(".")[0]), name, data.shape):
-            starts[name, row] = data[row][:_MARKED_ELEMENTS]
+        # After the first load, LoRA wraps layers, and some wrappers have the weight under their own name.
+        module = model.get_submodule(name.rpartition(".")[0])
+        for row in _first_rows(getattr(module, "base_layer", module), name, data.shape):
+            starts[re.sub(r"\.base_layer(?=\.\w+$)", "", name), row] = data[row][:_MARKED_ELEMENTS]
     return starts
 
 

@@ -20,6 +20,7 @@ from sglang.srt.runtime_context import get_context, get_model, get_observability
 from tensorkeel.engines import sglang_plugin
 from tensorkeel.engines.fingerprints import Watch
 from tensorkeel.engines.provenance import FIRST, Provenance
+from tensorkeel.engines.sglang_filling import sees_every_gap
 
 _UNKNOWN = "tensorkeel: the weights are unknown, so this engine does not use the shared cache"
 _WITHDRAWALS = "tensorkeel/withdrawals"
@@ -109,7 +110,7 @@ class Updates:
     def note_loaded(self, model: Any) -> None:
         """``model``, which may be a draft, has been loaded from a folder."""
         if model is self._model():
-            self._provenance.end_update(model)
+            self._provenance.end_update(model, is_filled=sees_every_gap(model))
 
     def end(self) -> None:
         """Every rank calls this after a request that may have changed the weights, whatever became of it."""
