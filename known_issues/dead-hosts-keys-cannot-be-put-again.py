@@ -6,8 +6,8 @@ computes them and puts them, with other bytes (kernels differ in their last bits
 asks for no free, truncate, drop or replacing append. Only prompts whose shards still answer are counted.
 `--control` leaves etcd running.
 
-Cause: such a put first frees the dead holder's chain, and the owner withholds that reply and all later ones
-about the key (directory/withheld.rs).
+Cause (inferred from the error, not traced): such a put replaces the blocks of the dead holder's chain, which
+counts as a removal. The owner withholds that reply and all later ones about the key (directory/withheld.rs).
 """
 
 # Seconds: 30

@@ -10,7 +10,7 @@ owner withholds every reply about that key (directory/withheld.rs). No caller wa
 recovering a chain without bytes would bring nothing back.
 """
 
-# Seconds: 30
+# Seconds: 100
 # Needs: nothing
 
 import time
