@@ -106,7 +106,11 @@ async fn with_a_full_heir() -> Result<Fixture> {
     // What is handed over keeps its age, and must not be the idlest.
     append(&cluster, 1, "idle", 3..6).await?;
     append(&cluster, 0, "agent", 0..3).await?;
-    append(&cluster, 1, "other", 6..12).await?;
+    append(&cluster, 1, "other", 6..9).await?;
+    // At once, or the last would go to the drives that have more room.
+    cluster.caches[1].open("other").await?.append(blocks(9..12, MIB)).await?;
+    written(&cluster, 1).await?;
+    assert_eq!(fragments(&cluster, [0, 1]).await?, [3, 9]);
     Ok(cluster)
 }
 

@@ -52,7 +52,8 @@ impl Holder {
             let (evictions, freed) = self.change(|inventory| {
                 let lack =
                     (drives.usage().used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
-                let is_still_full = full_since == Some(self.evictions.load(Ordering::Relaxed));
+                // If room lacks, another write has taken what was freed. Otherwise it is only too scattered.
+                let is_still_full = lack == 0 && full_since == Some(self.evictions.load(Ordering::Relaxed));
                 // Files that shrink may lack far more than should be evicted at once.
                 let shortfall = if is_still_full { bytes } else { lack.min(bytes + headroom) };
                 let freed = (shortfall > 0).then(|| inventory.evict(shortfall + headroom / 2, None));
