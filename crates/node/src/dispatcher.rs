@@ -94,14 +94,14 @@ impl Dispatcher {
     async fn route(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         match request {
             Request::Session(request) => self.turns.serve(engine, request, deadline).await,
-            Request::Models(request) => self.saves.serve(request, deadline).await,
+            Request::Models(request) => Box::pin(self.saves.serve(request, deadline)).await,
             Request::Keys(request) => self.prefixes.serve(engine, request, deadline).await,
             Request::Policy(request) => {
                 self.steering.policies.serve(request, deadline).await.map(Response::Policy)
             }
-            Request::Operator(request) => {
-                self.steering.operator.serve(engine, request, deadline).await.map(Response::Operator)
-            }
+            Request::Operator(request) => Box::pin(self.steering.operator.serve(engine, request, deadline))
+                .await
+                .map(Response::Operator),
             Request::Watch(request) => Ok(Response::Changes(Box::new(self.watches.serve(request)))),
             Request::DiskKeys(namespace, chunks) => {
                 Ok(Response::DiskKeys(Box::pin(self.store.disk_keys(&namespace, &chunks, deadline)).await))
@@ -115,7 +115,7 @@ impl Dispatcher {
                 Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await?)))
             }
             Request::Weights(request) => {
-                self.weights.serve(engine, request, deadline).await.map(Response::Weights)
+                Box::pin(self.weights.serve(engine, request, deadline)).await.map(Response::Weights)
             }
             Request::Joint(..) | Request::LongSearch(_) => {
                 unreachable!("`serve` makes other requests of these")
