@@ -20,6 +20,6 @@ A handle has no keys to compare, so the record must be later than all of its cha
 
 Otherwise the blocks are missed as before. They also are if no member that answers has applied the move. No list is then known to be the handle's.
 
-**Tests.** `a_handle_finds_its_blocks_at_their_new_home_while_its_shard_is_down`. `a_handle_does_not_get_blocks_that_it_has_replaced_from_a_backup_that_is_behind` guards the last two conditions.
+**Tests.** `a_handle_finds_its_blocks_at_their_new_home_while_its_shard_is_down`. `a_replacement_waits_for_a_backup_that_is_behind_so_that_its_handle_never_gets_the_old_blocks` guards the last two conditions.
 
 **Cost.** One more channel. While a shard is down, a miss away from the session's home waits for two members, for up to 250 ms. What is fetched without a copy is not kept, and `resolve_early` waits for all of it.

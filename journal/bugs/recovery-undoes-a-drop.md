@@ -14,10 +14,13 @@ The rule that a shard recovered nothing of a tenant that had ever been erased is
 `acknowledging_a_free_that_one_backup_lacks` turns the rule off, and the simulator's random runs must notice.
 
 **Cost.**
-- While a backup and etcd are both down, a removal is `Unconfirmed`, later calls about that session wait, and its turns fall back. That includes a hybrid's turns, which replace its state. A node has at most 256 such requests open for each shard, and refuses further removals.
+- While a backup and etcd are both down, a removal is `Unconfirmed`, later calls about that session wait, and its turns fall back. That includes a hybrid's turns, which replace its state. The node then refuses further removals in that shard, also a put that would replace lost blocks. That is listed as `dead-hosts-keys-cannot-be-put-again`.
 - With etcd, a removal waits for the slower backup, for the replacement of a silent one (about half a second), and for a new backup of a large shard to copy it.
 - A drop takes one more commit in each shard.
 - Eight tests freed a session while etcd was paused and one of its backups happened to be the silent host. They now silence a host outside that group, with the same assertions. Four tests that expected such a removal to succeed now expect `Unconfirmed`.
 
 **Wrong guesses.** The first version left other sessions of the shard stalled too: a node takes a shard for down once any request has waited a second. The owner now says which requests it withholds.
+An independent tester (a model) then broke it in four ways, all without etcd and a backup. A limit of 256 open removals let replacing appends pin all memory, and once reached it refused plain turns too.
+Answers about other sessions kept a withheld one's turns from falling back. And the collector's removal of an emptied chain was withheld, so evicted prompts could not be put again.
+`beside_a_silent_backup_further_removals_are_refused_…` shows the first three, and `only_an_expiry_that_may_end_blocks_is_a_removal` the last.
 Letting a backup that is behind rule itself out would have kept frees going, but it cannot know what it has missed without trusting a clock.

@@ -199,7 +199,9 @@ impl Directory {
         on_reply: impl FnOnce(Reply) -> T + 'static,
     ) -> Result<T> {
         self.await_recovery(slot, deadline).await?;
-        self.limit_removals(slot, &command)?;
+        if matches!(&command, Command::Session(_, op) if op.frees()) {
+            Box::pin(self.await_backup(slot, deadline)).await?;
+        }
         let (sender, receiver) = oneshot::channel();
         // That verdict is all that such a command asks for.
         let is_cancel = matches!(command, Command::Cancel(_));

@@ -19,8 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// longer for a shard whose owner and a backup both refuse connections.
 const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
-/// Each of these is sent again and again, until the backup has returned or been replaced.
-const MAX_WITHHELD: usize = 256;
+/// A backup that has held a removal up for this long is likely to go on doing so.
+const SILENT_BACKUP: Duration = Duration::from_millis(100);
 const SUPERSEDED: &str = "the directory drops this node's requests, because it knows of a later life of it";
 
 impl Directory {
@@ -69,10 +69,20 @@ impl Directory {
         Ok(())
     }
 
-    /// Keeps them from piling up behind a backup that is silent and cannot be replaced.
-    pub(super) fn limit_removals(&self, slot: Slot, command: &Command) -> Result<()> {
-        if command.is_removal() && self.machine().withheld_at(slot) >= MAX_WITHHELD {
-            return Err(Error::Unavailable(self.trouble_at(slot)));
+    /// Whether a removal in the shard of `slot` would wait for a backup that is silent.
+    fn awaits_backup(&self, slot: Slot) -> bool {
+        self.machine().withheld_for(self.clock.now(), slot) >= SILENT_BACKUP
+    }
+
+    /// Holds a further removal back meanwhile. Once sent, it would pin its blocks and stall its session until that ends.
+    pub(crate) async fn await_backup(&self, slot: Slot, deadline: Instant) -> Result<()> {
+        let patience = TIMEOUT.saturating_sub(self.machine().withheld_for(self.clock.now(), slot));
+        let deadline = deadline.min(Instant::now() + patience);
+        while self.awaits_backup(slot) {
+            if Instant::now() + STALLED_POLL > deadline {
+                return Err(Error::Unavailable(self.trouble_at(slot)));
+            }
+            sleep(STALLED_POLL).await;
         }
         Ok(())
     }
@@ -112,7 +122,7 @@ impl Directory {
             true => {
                 ": its owner and a backup are down, and it is unavailable until they are back or forgotten"
             }
-            false if machine.withheld_at(slot) > 0 => {
+            false if self.awaits_backup(slot) => {
                 ": a removal waits for a silent backup, or for etcd to replace it"
             }
             false => "",

@@ -507,6 +507,11 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<(Reply, SessionLock)> {
         let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
+        if let SessionOp::Append { at, truncate: true, .. } = op
+            && holdings.with_copy(lock.session(), |copy| at < copy.handle().len) == Some(true)
+        {
+            Box::pin(self.directory.await_backup(slot, deadline)).await?;
+        }
         let apply = move |reply: Reply| {
             holdings.replied(lock.session(), &op, &reply, &chunks);
             match (report, reply.verdict) {

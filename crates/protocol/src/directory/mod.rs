@@ -424,9 +424,10 @@ impl Directory {
         self.requester.stalled_for(now, &self.topology, slot)
     }
 
-    /// How many of this node's requests to the shard of `slot` wait only for a backup to hear of a removal.
-    pub fn withheld_at(&self, slot: Slot) -> usize {
-        self.topology.shard_at(slot).map_or(0, |config| self.requester.withheld_in(config))
+    /// For how long a request of this node has waited for a backup of the shard of `slot` to hear of a removal.
+    pub fn withheld_for(&self, now: Time, slot: Slot) -> Duration {
+        let since = self.topology.shard_at(slot).and_then(|config| self.requester.withheld_since(config));
+        now.since(since.unwrap_or(now))
     }
 
     /// The shards that this node owns.

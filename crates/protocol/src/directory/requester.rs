@@ -172,7 +172,9 @@ impl Requester {
         request.in_flight_since.into_iter().for_each(|sent| self.patience.note(now, now.since(sent)));
         if let Some(config) = newest.filter(|config| self.stalls.remove(&config.shard).is_some()) {
             // The shard is back. Earlier requests were lost on the way, and must not make it count as down.
-            for earlier in Vec::from_iter(self.open_in(config).filter(|open| *open < id)) {
+            for earlier in
+                Vec::from_iter(self.open_in(config).filter(|it| *it < id && !self.open[it].is_withheld))
+            {
                 self.open.entry(earlier).and_modify(|request| request.waits_since = now);
             }
         }
@@ -196,8 +198,12 @@ impl Requester {
         self.open.entry(id).and_modify(|request| request.is_withheld = true);
     }
 
-    pub(super) fn withheld_in(&self, config: &ShardConfig) -> usize {
-        self.open_in(config).filter(|id| self.open[id].is_withheld).count()
+    pub(super) fn withheld_since(&self, config: &ShardConfig) -> Option<Time> {
+        self.open_in(config)
+            .map(|id| &self.open[&id])
+            .filter(|it| it.is_withheld)
+            .map(|it| it.waits_since)
+            .min()
     }
 
     /// Whatever was on its way to or from `peer` may be lost.

@@ -87,11 +87,6 @@ impl Command {
         Self::Cancel(self.session().cloned())
     }
 
-    /// Whether it asks for a free or a truncate.
-    pub fn is_removal(&self) -> bool {
-        matches!(self, Self::Session(_, op) | Self::Keyed(_, op, _) if op.frees() || matches!(op, SessionOp::Append { truncate: true, .. }))
-    }
-
     /// The tenant for which it may list blocks, or open a session that can.
     pub(crate) fn writing_tenant(&self) -> Option<&str> {
         match self {

@@ -153,6 +153,7 @@ impl ShardState {
             SessionOp::Append { at, truncate: true, .. } => {
                 self.sessions.get(id).is_some_and(|record| *at < record.len)
             }
+            SessionOp::Expire(seen) => seen.may_have_blocks(),
             _ => op.frees(),
         };
         let ends_recovered_list =

@@ -286,3 +286,14 @@ fn an_erasure_cancels_the_writes_of_nodes_that_are_behind_however_many_others_fo
         assert!((5..=last).all(|number| !opens(state, number, number - 1) && opens(state, number, last)));
     }
 }
+
+#[test]
+fn only_an_expiry_that_may_end_blocks_is_a_removal() {
+    let (Shard { state, .. }, _) = Shard::with_session(&[chunk(1, 1)]);
+    let removal = |seen: fn(&Session) -> Seen| {
+        let op = SessionOp::Expire(seen(state.session(&session()).unwrap()));
+        state.removal_by(&Command::Session(session(), op))
+    };
+
+    assert_eq!([removal(Seen::unused), removal(Seen::emptied)], [Some(session().slot()), None]);
+}

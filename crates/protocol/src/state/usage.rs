@@ -60,6 +60,11 @@ impl Add<Duration> for ShardTime {
 }
 
 impl Seen {
+    /// Otherwise its holders have denied having any, so nothing could come back with it.
+    pub(super) fn may_have_blocks(&self) -> bool {
+        self.holders.is_none()
+    }
+
     /// For a record whose lifetime has ended.
     pub fn unused(record: &Session) -> Self {
         Self { epoch: record.epoch, used: record.used, holders: None }

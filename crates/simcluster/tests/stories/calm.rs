@@ -27,6 +27,7 @@ async fn write_to_slow_holders() -> Result<()> {
     sim.rest(30).await;
     let idle = sim.work_during(sim.rest(30)).await;
     let [busy, idle] = [busy, idle].map(|it| it.sent["Fragments"].messages);
+    assert!(busy < idle * 3, "{busy} messages, and {idle} when idle");
     assert!(busy < idle * 5 / 4, "{busy} messages against {idle}");
     Ok(())
 }
@@ -41,7 +42,7 @@ fn is_restless(seed: u64) -> bool {
 /// Comparing would show in every seed. The next test shows what is wrong in one of ten.
 #[test]
 fn holders_that_are_written_to_do_not_compare_what_they_had_before() {
-    assert!((0..11).filter(|seed| is_restless(*seed)).count() <= 5);
+    assert!((0..11).filter(|seed| is_restless(*seed)).count() <= 2);
 }
 
 /// Expected to fail: one of two slow holders is taken for a straggler now and then, is passed over, and must be repaired.

@@ -434,7 +434,8 @@ fn a_holder_evicts_only_once_no_stand_in_has_room() {
         append("last", 16..22).await?;
         assert_eq!(sim.client(0).status().await?.disk.unwritten_bytes, 0);
         sim.kill(0);
-        assert_eq!(sim.cache(1).read("last").await?.len(), 6);
+        let last = sim.cache(1).read("last").await?;
+        assert!(last.iter().map(|it| it.data()).eq((16..22).map(|number| block(number, 1 << 20).1)));
         Ok(())
     });
 }

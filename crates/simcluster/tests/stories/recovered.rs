@@ -278,7 +278,8 @@ fn a_free_that_the_lone_backup_has_missed_is_unconfirmed_and_leaves_no_confirmed
         scene.keep_last_backup_behind();
 
         assert!(matches!(cache.free(&name).await, Err(Error::Unconfirmed(_))));
-        assert!(cache.free(&name).await.is_err() && cache.drop_all().await.is_err());
+        assert!(matches!(cache.free(&name).await, Err(Error::Unavailable(_))));
+        assert!(matches!(cache.drop_all().await, Err(Error::Unconfirmed(_))));
         cache.open(&other).await?.append(blocks(500..501)).await?;
         assert_eq!(cache.sessions().await?.len(), 1);
         scene.group[..2].iter().for_each(|host| sim.lose_power(*host));
@@ -287,6 +288,8 @@ fn a_free_that_the_lone_backup_has_missed_is_unconfirmed_and_leaves_no_confirmed
         assert!(matches!(cache.read(&name).await, Err(Error::Miss(_))));
         assert!(matches!(cache.fork(&name, "child", None).await, Err(Error::Miss(_))));
         assert_eq!(cache.open(&name).await?.len(), 0);
+        // The free has committed, so the drives may have erased the blocks meanwhile.
+        assert!(cache.sessions().await?.iter().any(|it| it.session.is_recovered() && it.blocks == 100));
         assert!(matches!(scene.found(others[0], &(0..100)).await?, (0, _) | (100, true)));
         let reserved =
             SessionId { name: Name::new(&name)?, namespace: cache.namespace().clone() }.recovered();
@@ -318,6 +321,57 @@ fn nothing_that_was_freed_cut_or_replaced_while_a_backup_was_cut_off_comes_back(
         for (first, kept) in [(0, 0), (1000, 10), (2000, 10)] {
             assert_eq!(scene.found(others[1], &(first..first + 100)).await?.0, kept);
         }
+        Ok(())
+    });
+}
+
+async fn remove_all_while_a_backup_is_cut_off(is_erasure: bool) -> Result<()> {
+    let scene = Scene::start(with_two_parities()).await?;
+    let Scene { sim, group, others, .. } = &scene;
+    let cache = sim.cache(others[0]).for_tenant("acme")?;
+    let [name] = scene.names_in(cache.namespace());
+    cache.open(&name).await?.append(blocks(0..100)).await?;
+    sim.rest(5).await;
+    sim.harm_links(&group[..1], &group[2..], LinkFault::Cut);
+
+    match is_erasure {
+        true => drop(sim.client(others[0]).erase_tenant("acme").await?),
+        false => drop(cache.drop_all().await?),
+    }
+    group[..2].iter().for_each(|host| sim.lose_power(*host));
+    scene.lose().await?;
+
+    assert!(cache.sessions().await?.is_empty() && cache.resolve(&keys(&(0..100))).await?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn nothing_that_was_dropped_or_erased_while_a_backup_was_cut_off_comes_back() {
+    story(async || remove_all_while_a_backup_is_cut_off(false).await);
+    story(async || remove_all_while_a_backup_is_cut_off(true).await);
+}
+
+#[test]
+fn beside_a_silent_backup_further_removals_are_refused_and_a_withheld_sessions_turn_falls_back() {
+    story(async || {
+        let scene = Scene::start(Shape::in_memory(5)).await?;
+        let (cache, [first, second]) = (scene.sim.cache(scene.others[0]), scene.names());
+        let sessions = [cache.open(&first).await?, cache.open(&second).await?];
+        for session in &sessions {
+            session.append(blocks(0..10)).await?;
+        }
+        scene.keep_last_backup_behind();
+
+        assert!(matches!(sessions[0].replace_from(9, blocks(20..21)).await, Err(Error::Unconfirmed(_))));
+        assert!(matches!(sessions[1].replace_from(9, blocks(20..21)).await, Err(Error::Unavailable(_))));
+        let traffic = async {
+            for number in 10..200 {
+                cache.turn(&second).await?.append(number as u32, blocks(number..number + 1)).await?;
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+            Ok(())
+        };
+        assert!(tokio::try_join!(cache.turn(&first), traffic)?.0.fell_back());
         Ok(())
     });
 }

@@ -285,7 +285,8 @@ async fn a_handle_finds_its_blocks_at_their_new_home_while_its_shard_is_down() -
 }
 
 #[tokio::test]
-async fn a_handle_does_not_get_blocks_that_it_has_replaced_from_a_backup_that_is_behind() -> Result<()> {
+async fn a_replacement_waits_for_a_backup_that_is_behind_so_that_its_handle_never_gets_the_old_blocks()
+-> Result<()> {
     for restarts in [false, true] {
         let moved = Moved::begin().await?;
         let Moved { cluster, name, group, handle, former, home } = &moved;
