@@ -219,10 +219,12 @@ impl Sim {
             .chain(self.machines.lock()[index].args.clone())
             .collect();
         let log_filter = LOG_FILTER.get().expect("a story sets it").clone();
+        // Only a stop with a last copy gives 1 here, so that a story which expects that accepts no other error.
         let node = host.spawn(&name, move || {
             if let Err(error) = run_node(args, &log_filter) {
                 eprintln!("error: {error:#}");
-                kernel::exit(1);
+                let has_last_copy = format!("{error:#}").contains("may have the last copy of");
+                kernel::exit(if has_last_copy { 1 } else { 2 });
             }
         });
         let machine = &mut self.machines.lock()[index];

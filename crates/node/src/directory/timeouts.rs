@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::{Error, NodeId, Result, Slot};
-use tensorkeel_protocol::state::Command;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Directory;

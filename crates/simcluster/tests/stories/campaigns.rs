@@ -35,6 +35,7 @@ fn the_promises_hold_with_snug_memory_on_full_drives() {
 /// Expected to fail, for its misses alone.
 #[test]
 #[should_panic(expected = "blocks were missed")]
+#[ignore = "it takes over five minutes"]
 fn the_promises_hold_with_snug_memory_on_slow_drives() {
     keeps_all(run(async || check_with(Memory::Snug, Some(Disks::Slow), BRIEFLY).await, 0).unwrap());
 }

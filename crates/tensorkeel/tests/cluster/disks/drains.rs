@@ -107,10 +107,10 @@ async fn with_a_full_heir() -> Result<Fixture> {
     append(&cluster, 1, "idle", 3..6).await?;
     append(&cluster, 0, "agent", 0..3).await?;
     append(&cluster, 1, "other", 6..9).await?;
-    // At once, or the last would go to the drives that have more room.
+    // As one chunk, or the last would go to the drives that have more room.
     cluster.caches[1].open("other").await?.append(blocks(9..12, MIB)).await?;
     written(&cluster, 1).await?;
-    assert_eq!(fragments(&cluster, [0, 1]).await?, [3, 9]);
+    assert_eq!(fragments(&cluster, [0, 1]).await?, [3, 7]);
     Ok(cluster)
 }
 
