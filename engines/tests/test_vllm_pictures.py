@@ -16,7 +16,7 @@ from safetensors.torch import load_file, save_file
 from support import cluster_of
 
 SMALL = {"hidden_size": 128, "intermediate_size": 256, "num_hidden_layers": 2, "num_attention_heads": 2}
-TEMPLATE = "{% for c in messages[0].content %}{{ c.text if c.type == 'text' else '<image>' }}{% endfor %}"
+TEMPLATE = "{{ messages[0].content }}"
 
 
 def save_processor(folder, mean):
@@ -35,7 +35,8 @@ def save_llava(folder):
     torch.manual_seed(0)
     config = hf.LlavaConfig(
         vision_config=hf.CLIPVisionConfig(image_size=64, patch_size=8, **SMALL),
-        text_config=hf.LlamaConfig(vocab_size=len(tokenizer), initializer_range=0.2, **SMALL),
+        # vLLM adds a token that stands for embeddings.
+        text_config=hf.LlamaConfig(vocab_size=len(tokenizer) + 63, initializer_range=0.2, **SMALL),
         image_token_index=tokenizer.convert_tokens_to_ids("<image>"),
         image_seq_length=64,
     )
@@ -55,19 +56,21 @@ def site(tmp_path_factory):
     with cluster_of(2) as cluster:
 
         def engine(host, *flags):
-            return Vllm(folder, cluster.socket(host), [*flags, *connector()], max_tokens=512)
+            flags = [*flags, "--enable-prompt-embeds", *connector()]
+            return Vllm(folder, cluster.socket(host), flags, max_tokens=512)
 
         engines = engine(0), engine(1), engine(1, "--mm-processor-kwargs", '{"do_normalize": false}')
         with running(*engines) as (first, same, flagged):
             yield SimpleNamespace(folder=folder, engine=engine, first=first, same=same, flagged=flagged)
 
 
-def ask(engine, seed, **naming):
+def ask(engine, seed, *before, **naming):
     """The answer about a picture, and how many tokens came from the layer."""
     picture = io.BytesIO()
     Image.frombytes("RGB", (64, 64), random.Random(seed).randbytes(64 * 64 * 3)).save(picture, "PNG")
     url = f"data:image/png;base64,{base64.b64encode(picture.getvalue()).decode()}"
     content = [
+        *before,
         {"type": "image_url", "image_url": seed and {"url": url}, **naming},
         {"type": "text", "text": "What is this?"},
     ]
@@ -95,6 +98,19 @@ def test_a_picture_goes_by_its_contents_whatever_its_client_calls_it(site):
     assert (cached, dog != cat) == (0, True)
     assert ask(site.same, "a cat", uuid="image-2") == ask(site.same, "a cat") == (cat, 64)
     assert [ask(it, None, uuid="image-1") for it in (site.first, site.same)] == [(cat, 64), (dog, 64)]
+
+
+def test_embeddings_beside_a_picture_go_by_their_contents(site):
+    def embeddings(value):
+        torch.save(torch.full((8, 128), value), file := io.BytesIO())
+        return {"type": "prompt_embeds", "data": base64.b64encode(file.getvalue()).decode()}
+
+    text = {"type": "text", "text": "What is this? " * 30}
+    computed, _ = ask(site.first, "soft", embeddings(1.0), text)
+
+    assert ask(site.same, "soft", embeddings(-1.0), text)[1] <= 64  # The picture may come first.
+    answer, cached = ask(site.same, "soft", embeddings(1.0), text)
+    assert (answer, cached >= 160) == (computed, True)
 
 
 def test_a_corrected_processor_meets_no_block_of_the_old_one(site):

@@ -57,10 +57,12 @@ def install() -> None:
     """Call it in the server's process."""
     from vllm.multimodal.hasher import MultiModalHasher
     from vllm.renderers.base import BaseRenderer
+    from vllm.renderers.hf import HfRenderer
     from vllm.v1.engine.input_processor import InputProcessor
 
     take_uuids, process = BaseRenderer._process_mm_uuids, BaseRenderer._process_multimodal
     identify, uuids, hashes = InputProcessor._get_mm_identifier, _Names(), _Names()
+    add_embeddings = HfRenderer._apply_prompt_embeds_to_engine_input
 
     def name_of(model: Any, modality: str, uuid: str, item: object) -> str:
         # A client may send only the name of what it has sent before.
@@ -91,6 +93,12 @@ def install() -> None:
                 hashes.note(name, name)
         return inputs
 
+    @wraps(add_embeddings)
+    def add_and_note(renderer: Any, engine_input: Any, *arguments: Any, **options: Any) -> None:
+        add_embeddings(renderer, engine_input, *arguments, **options)
+        for name in engine_input["mm_hashes"]["prompt_embeds"]:
+            hashes.note(name, name)
+
     @wraps(identify)
     def identify_if_noted(processor: Any, name: str, lora: Any) -> Any:
         # A client may also send what it has processed and hashed itself.
@@ -98,6 +106,7 @@ def install() -> None:
         return identify(processor, hashes.meaning_of(name) if is_ours else name, lora)
 
     BaseRenderer._process_mm_uuids, BaseRenderer._process_multimodal = replace_uuids, process_and_note
+    HfRenderer._apply_prompt_embeds_to_engine_input = add_and_note
     InputProcessor._get_mm_identifier = identify_if_noted
     os.environ[_VARIABLE] = "1"
 
