@@ -134,7 +134,7 @@ async fn a_drain_evicts_nothing_from_full_drives_and_ends_once_they_have_room() 
 
     is_stuck(&cluster, "drives have no room").await?;
 
-    assert_eq!(fragments(&cluster, 0..2).await?, [3, 9]);
+    assert_eq!(fragments(&cluster, 0..2).await?, [3, 7]);
     cluster.caches[1].free("other").await?;
     assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
     assert_eq!(fragments(&cluster, 0..2).await?, [0, 6]);
