@@ -8,12 +8,12 @@
 //! A restore cannot know of an earlier one whose store was lost too, unless it is told. The disks of the nodes
 //! that ran then know, and refuse a generation that is not later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use prost::Message;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadState};
+use tensorkeel_core::weights::{Model, ModelName, Moment, PlacementGroup, Retirement, Upload, UploadState};
 use tensorkeel_core::{ClusterId, Digest, Member};
 use tensorkeel_stored::{Unreadable, catalog as stored, decode_known};
 
@@ -273,9 +273,13 @@ impl Catalog {
         let former =
             [&backup.census].into_iter().chain(&replaced).flat_map(|it| it.absent.iter().chain(&it.members));
         let has_weights = backup.versions() > 0;
-        let absent = BTreeMap::from_iter(
-            former.filter(|_| has_weights).map(|it| (self.keys.absent(it.id.key), encode(it))),
-        );
+        let absent = BTreeMap::from_iter(former.filter(|_| has_weights).flat_map(|it| {
+            [(self.keys.absent(it.id.key), encode(it)), (self.keys.former(it.id.key), Bytes::new())]
+        }));
+        let mut backup = backup.clone();
+        if replaced.is_some() {
+            self.add_archived_names(&mut backup).await?;
+        }
 
         let unchanged = Compare::modified_at(key.clone(), before.map_or(0, |record| record.mod_revision));
         let clear = self.keys.contents().map(Op::delete_prefix);
@@ -289,7 +293,7 @@ impl Catalog {
             [],
         ))
         .await?;
-        let mut records = self.records_of(backup).chain(absent).peekable();
+        let mut records = self.records_of(&backup).chain(absent).peekable();
         while records.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while let Some((key, value)) = records.next_if(|(_, value)| {
@@ -310,6 +314,24 @@ impl Catalog {
             Txn::when([Compare::value(key.clone(), marker)], [Op::put(key.clone(), founding.clone())], []);
         let after = self.transact(vec![finish.into(), Op::get(key)]).await?.records.pop();
         after.filter(|record| record.value == founding).map(|_| id).ok_or_else(interfered)
+    }
+
+    /// No watermark has the names that the store has archived, so only this keeps them from taking other contents.
+    async fn add_archived_names(&self, backup: &mut Backup) -> Result<()> {
+        let mut changed = BTreeSet::new();
+        for record in self.transact(vec![Op::get_prefix(self.keys.retirements())]).await?.records {
+            // Damage may be the very reason for the restore.
+            let (Ok((name, version)), Ok(retirement)) = (self.keys.retired_name(&record), decode(&record))
+            else {
+                continue;
+            };
+            let model = backup.models.entry(name.clone()).or_default();
+            if model.meaning_of(&version).is_none() && !model.aliases.contains_key(&version) {
+                model.recall(version, Retirement { at: Moment::default(), ..retirement });
+                model.generation += u64::from(changed.insert(name));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn census_in(&self, records: &[KeyValue]) -> Result<Option<Census>> {

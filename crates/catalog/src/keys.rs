@@ -14,6 +14,7 @@
 //! | `history/pruned` | the revision up to which signatures may have been deleted | no |
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
 //! | `absent/<node key>` | a member from before a restore, until it joins or is forgotten | no |
+//! | `former/<node key>` | nothing. That node is not listed as absent again before the next restore | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
 //! | `usage/<tenant>` | its byte-hours, which a restore leaves alone | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
@@ -62,8 +63,8 @@ impl Keys {
     }
 
     /// The prefixes of all that a restore replaces.
-    pub(crate) fn contents(&self) -> [Bytes; 7] {
-        ["map", "intent", "absent", "weights", "refusal", "receipt", "history"]
+    pub(crate) fn contents(&self) -> [Bytes; 8] {
+        ["map", "intent", "absent", "former", "weights", "refusal", "receipt", "history"]
             .map(|part| self.key(format_args!("{part}/")))
     }
 
@@ -99,6 +100,14 @@ impl Keys {
 
     pub(crate) fn absent(&self, node: NodeKey) -> Bytes {
         self.key(format_args!("absent/{:016x}", node.0))
+    }
+
+    pub(crate) fn all_former(&self) -> Bytes {
+        self.key(format_args!("former/"))
+    }
+
+    pub(crate) fn former(&self, node: NodeKey) -> Bytes {
+        self.key(format_args!("former/{:016x}", node.0))
     }
 
     pub(crate) fn shards(&self) -> Bytes {

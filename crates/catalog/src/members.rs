@@ -135,6 +135,7 @@ impl Catalog {
                 address: applicant.address.clone(),
                 draining: previous.is_some_and(|member| member.draining && !member.stopping),
                 stopping: false,
+                ending: false,
                 rack: applicant.rack.clone(),
                 protocols: Some(Protocols::OURS),
                 silent: false,
@@ -198,7 +199,8 @@ impl Catalog {
         if record.mod_revision > as_of {
             return Ok(Marked::WrittenAt(record.mod_revision));
         }
-        let wanted = encode(&Member { draining, stopping: false, ..member });
+        let wanted =
+            encode(&Member { draining, stopping: false, ending: member.has_announced_stop(), ..member });
         let unchanged = Compare::modified_at(key.clone(), record.mod_revision);
         let write = Txn::when([unchanged], [Op::put(key.clone(), wanted.clone())], []);
         match self.transact(vec![write.into(), Op::get(key)]).await?.records.pop() {
@@ -211,7 +213,8 @@ impl Catalog {
     /// Marks the process `me` as about to end, and perhaps as `draining` until then, unless it is draining anyway.
     pub async fn set_stopping(&self, me: &Member, draining: bool) -> Result<()> {
         let change = |member: Option<&Member>, _| match member? {
-            member if member.id != me.id || member.draining => Some(member.clone()),
+            member if member.id != me.id => Some(member.clone()),
+            member if member.draining => Some(Member { ending: !member.stopping, ..member.clone() }),
             member => Some(Member { draining, stopping: true, ..member.clone() }),
         };
         self.change_member(&me.name, change).await.map(drop)

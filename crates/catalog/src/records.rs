@@ -50,6 +50,7 @@ impl Record for Member {
             address,
             draining,
             stopping,
+            ending,
             rack,
             protocols,
             degraded,
@@ -75,6 +76,7 @@ impl Record for Member {
                 is_degraded: *degraded,
                 is_transient: *transient,
                 further_copies,
+                is_ending: *ending,
             },
         )
     }
@@ -87,6 +89,7 @@ impl Record for Member {
             address: member.address,
             draining: member.is_draining,
             stopping: member.is_stopping,
+            ending: tail.is_ending,
             rack: valid(rack.as_deref().map(Name::new).transpose())?,
             protocols: protocols
                 .map(|(oldest, newest)| Protocols { oldest: Protocol(oldest), newest: Protocol(newest) }),

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::Stream;
 use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadId, UploadState};
-use tensorkeel_core::{Incarnation, Member, Name};
+use tensorkeel_core::{Incarnation, Member, Name, NodeKey};
 
 use crate::backup::under;
 use crate::etcd::kv::{Compare, Op, Txn};
@@ -108,17 +109,24 @@ impl Catalog {
     }
 
     /// Lists those of `names` as [absent](Census::absent) that are no members, if any version is saved.
+    ///
+    /// A name counts once in each generation, so that a node that has been forgotten stays so.
     pub async fn note_absent(&self, names: &BTreeSet<Name>) -> Result<()> {
-        let census = self.census().await?;
-        let known = census.into_iter().flat_map(|it| it.members.into_iter().chain(it.absent));
-        let unknown = names - &known.map(|member| member.name).collect();
+        let known = self.transact(vec![Op::get_prefix(self.keys.all_former())]).await?.records;
+        let known = BTreeSet::from_iter(known.iter().map(|record| &record.key[..]));
+        let mut unknown = names.clone();
+        unknown.retain(|name| !known.contains(&self.keys.former(NodeKey::of(name))[..]));
         if unknown.is_empty() || self.saved_shipments(None).await?.0.is_empty() {
             return Ok(());
         }
         for member in unknown.into_iter().map(|name| Member::new(name, Incarnation(1), String::new())) {
             let is_no_member = Compare::modified_at(self.keys.member(member.id.key), 0);
             let note = Op::put(self.keys.absent(member.id.key), encode(&member));
-            self.transact(vec![Txn::when([is_no_member], [note], []).into()]).await?;
+            let former = self.keys.former(member.id.key);
+            let is_news = Compare::modified_at(former.clone(), 0);
+            let count = || Op::put(former.clone(), Bytes::new());
+            self.transact(vec![Txn::when([is_no_member, is_news], [note, count()], [count()]).into()])
+                .await?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use tensorkeel_core::engine::{ModelsRequest, Request, Response, Rollout, WeightsRequest, WeightsResponse};
 use tensorkeel_core::weights::{ModelName, VersionName};
@@ -68,6 +69,18 @@ impl Client {
             withdrawals.push(self.withdraw(model, version.as_str(), nodes).await?);
         }
         Ok(withdrawals)
+    }
+
+    /// The versions that have been rolled out for at least `age` on one of `nodes`, all of which must answer.
+    pub async fn versions_declared_for(
+        &self,
+        model: &str,
+        nodes: &[Name],
+        age: Duration,
+    ) -> Result<BTreeSet<VersionName>> {
+        let request = WeightsRequest::DeclaredFor(model.parse()?, nodes.to_vec(), age);
+        let response = self.call(Request::Weights(request), Effect::Reads).await?;
+        answered!(response, Response::Weights(WeightsResponse::InUse(versions)) => versions)
     }
 
     /// The versions that are open or rolled out on those of `nodes` that answer.

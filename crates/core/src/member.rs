@@ -22,6 +22,9 @@ pub struct Member {
     pub draining: bool,
     /// Its process is about to end, and drains only for that, if at all. It keeps its disk, and its next life does not drain.
     pub stopping: bool,
+    /// Its process has announced its end, but is not `stopping`, since an operator has said whether it drains.
+    #[serde(skip)]
+    pub ending: bool,
     /// The hosts that may fail together with its own.
     pub rack: Option<Name>,
     /// What its release speaks, unless that cannot negotiate. Only the metadata store's record has it.
@@ -52,6 +55,7 @@ impl Member {
             address,
             draining: false,
             stopping: false,
+            ending: false,
             rack: None,
             protocols: None,
             silent: false,
@@ -64,6 +68,11 @@ impl Member {
     /// On how many hosts `members` save weights. Were each to go by its own setting, one would delete what another copies.
     pub fn saved_copies_of<'a>(members: impl Iterator<Item = &'a Self>) -> u8 {
         members.map(|it| it.saved_copies).fold(Self::MIN_SAVED_COPIES, u8::max)
+    }
+
+    /// Whether its record says that its process ends in good order.
+    pub fn has_announced_stop(&self) -> bool {
+        self.stopping || self.ending
     }
 
     /// Whether it may be made the owner or a backup of a shard.

@@ -165,6 +165,9 @@ pub struct MemberTail {
     /// How many copies of saved weights it wants beyond two.
     #[prost(uint32, tag = "5")]
     pub further_copies: u32,
+    /// Its process has announced its end, which leaves an operator's drain as it is.
+    #[prost(bool, tag = "10")]
+    pub is_ending: bool,
 }
 
 /// The nodes that keep a stripe. Its record has no head.

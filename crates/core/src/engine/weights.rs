@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,8 @@ pub enum WeightsRequest {
     /// Says that the caller has a version open from an earlier life of the node. Answered by
     /// [`WeightsResponse::Opened`], without shards.
     StillOpen(ModelName, VersionName),
+    /// Asks these nodes which versions they have had rolled out for at least so long. Answered by [`WeightsResponse::InUse`].
+    DeclaredFor(ModelName, Vec<Name>, Duration),
 }
 
 /// Some or all shards of a version.

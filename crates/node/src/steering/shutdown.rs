@@ -217,13 +217,17 @@ impl Shutdown {
 
     /// The members that have neither a mark nor said that they stop. Drained and transient ones count too.
     fn unannounced(&self) -> Vec<Member> {
-        let goes_on = |it: &&Member| !it.stopping && !self.stopping.borrow().contains(&it.id);
+        let goes_on = |it: &&Member| !it.has_announced_stop() && !self.stopping.borrow().contains(&it.id);
         self.directory.machine().topology().members().filter(goes_on).cloned().collect()
     }
 
     fn knows_more_than_etcd(&self) -> bool {
         let stopping = self.stopping.borrow();
-        self.directory.machine().topology().members().any(|it| !it.stopping && stopping.contains(&it.id))
+        self.directory
+            .machine()
+            .topology()
+            .members()
+            .any(|it| !it.has_announced_stop() && stopping.contains(&it.id))
     }
 
     async fn exchange_with_relays(&self) {

@@ -44,6 +44,8 @@ pub(super) struct Declared {
     ticket: Cell<Ticket>,
     /// The latest request to declare each version.
     asked_at: RefCell<BTreeMap<Key, Ticket>>,
+    /// When each declaration began that is not from an earlier life.
+    began_at: RefCell<BTreeMap<Key, Instant>>,
 }
 
 /// How many requests to declare this process has had. A withdrawal names one, and undoes none that came later.
@@ -71,8 +73,8 @@ impl Declared {
             Vec::new()
         });
         let entries = declarations.into_iter().map(|it| (key(&it.selection), (it, None))).collect();
-        let (pending, changed, ticket, asked_at) = Default::default();
-        Self { path, entries: Mutex::new(entries), pending, changed, ticket, asked_at }
+        let (pending, changed, ticket, asked_at, began_at) = Default::default();
+        Self { path, entries: Mutex::new(entries), pending, changed, ticket, asked_at, began_at }
     }
 
     pub(super) fn ticket(&self) -> Ticket {
@@ -83,8 +85,20 @@ impl Declared {
         let (mut asked_at, pending) = (self.asked_at.borrow_mut(), self.pending.borrow());
         let is_pending = |key: &Key| pending.iter().filter_map(Weak::upgrade).any(|other| *other == *key);
         asked_at.retain(|key, _| entries.contains_key(key) || is_pending(key));
+        let mut began_at = self.began_at.borrow_mut();
+        began_at.retain(|key, _| asked_at.contains_key(key));
+        if !entries.contains_key(key) {
+            began_at.entry(key.clone()).or_insert_with(Instant::now);
+        }
         self.ticket.update(|Ticket(count)| Ticket(count + 1));
         asked_at.insert(key.clone(), self.ticket());
+    }
+
+    /// The versions that have been declared for at least `age`, or by an earlier life.
+    pub(super) async fn keys_older_than(&self, age: Duration) -> Vec<Key> {
+        let now = Instant::now();
+        let is_old = |key: &Key| self.began_at.borrow().get(key).is_none_or(|&began| now - began >= age);
+        self.keys().await.into_iter().filter(is_old).collect()
     }
 
     /// The versions that are declared, whether or not they are open yet.

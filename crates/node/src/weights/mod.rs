@@ -28,7 +28,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
-use tensorkeel_core::weights::{Blob, Located, Manifest, ModelName, Moment, Shard, ShardName, VersionName};
+use tensorkeel_core::weights::{Blob, Located, Manifest, Moment, Shard, ShardName, VersionName};
 use tensorkeel_core::{Error, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
@@ -72,7 +72,7 @@ pub(crate) struct Weights {
     pruning: Pruning,
     carried_over: CarriedOver,
     orders: Rc<Calls<(Order, Selection, Moment), Standing>>,
-    usage: Rc<Calls<ModelName, BTreeSet<VersionName>>>,
+    usage: Rc<Calls<usage::Question, BTreeSet<VersionName>>>,
 }
 
 /// Some shards of a version, which are kept, and loaded if need be, until this is dropped.
@@ -147,9 +147,9 @@ impl Weights {
             .orders
             .serve(move |(order, selection, at), _| rollout::obey(this.clone(), order, selection, at));
         let this = weights.clone();
-        weights.usage.serve(move |model, _| {
+        weights.usage.serve(move |question, _| {
             let this = this.clone();
-            async move { Ok(usage::here(&this, &model).await) }
+            async move { Ok(usage::answer(&this, question).await) }
         });
         let this = weights.clone();
         weights.saves.audience().listen(move |news| upcoming::hear(this.clone(), news));
@@ -196,6 +196,9 @@ impl Weights {
                 WeightsResponse::Described(located.upload.version, manifest.shards().to_vec())
             }
             WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
+            WeightsRequest::DeclaredFor(model, nodes, age) => {
+                WeightsResponse::InUse(usage::declared_for(self, &model, &nodes, age).await?)
+            }
             WeightsRequest::InUse(model, nodes) => {
                 WeightsResponse::InUse(usage::gather(self, &model, &nodes).await)
             }

@@ -3,14 +3,23 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use tensorkeel_core::weights::{ModelName, VersionName};
-use tensorkeel_core::{Member, Name, NodeId};
+use tensorkeel_core::{Error, Member, Name, NodeId, NodeKey, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Weights;
 use super::rollout::ANSWER_TIME;
+
+/// What a node is asked about a model's versions.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Question {
+    InUse(ModelName),
+    DeclaredFor(ModelName, Duration),
+}
 
 /// The versions that engines have open from an earlier life of this node.
 pub(super) struct CarriedOver {
@@ -39,6 +48,22 @@ pub(super) async fn gather(weights: &Weights, model: &ModelName, nodes: &[Name])
     answers.into_iter().filter_map(|(_, answer)| answer).flatten().collect()
 }
 
+/// What one of `nodes` has had declared for at least `age`.
+pub(super) async fn declared_for(
+    weights: &Weights,
+    model: &ModelName,
+    nodes: &[Name],
+    age: Duration,
+) -> Result<BTreeSet<VersionName>> {
+    let ask = async |name: &Name| {
+        let silent = || Error::Unavailable(format!("{name} did not answer"));
+        let node = weights.directory.machine().topology().member(NodeKey::of(name)).ok_or_else(silent)?.id;
+        let question = Question::DeclaredFor(model.clone(), age);
+        weights.usage.call(node, question, Instant::now() + ANSWER_TIME).await.ok_or_else(silent)?
+    };
+    Ok(try_join_all(nodes.iter().map(ask)).await?.into_iter().flatten().collect())
+}
+
 /// What each member uses that `is_asked`, unless it is silent.
 ///
 /// The caller's deadline does not shorten the wait, since every node would then seem silent.
@@ -53,11 +78,21 @@ pub(super) async fn ask_each(
 }
 
 pub(super) async fn ask(weights: &Weights, model: &ModelName, node: NodeId) -> Option<BTreeSet<VersionName>> {
-    weights.usage.call(node, model.clone(), Instant::now() + ANSWER_TIME).await?.ok()
+    weights.usage.call(node, Question::InUse(model.clone()), Instant::now() + ANSWER_TIME).await?.ok()
+}
+
+pub(super) async fn answer(weights: &Weights, question: Question) -> BTreeSet<VersionName> {
+    match question {
+        Question::InUse(model) => here(weights, &model).await,
+        Question::DeclaredFor(model, age) => {
+            let keys = weights.declared.keys_older_than(age).await.into_iter();
+            keys.filter(|(name, _)| *name == model).map(|(_, version)| version).collect()
+        }
+    }
 }
 
 /// The versions that are open or being opened on this node, and those that are declared here.
-pub(super) async fn here(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
+async fn here(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
     // A disk that hangs holds up the declarations, and must not hide what engines use.
     let declared = timeout(ANSWER_TIME / 2, weights.declared.keys()).await.unwrap_or_default();
     sleep_until(weights.carried_over.complete_at).await;

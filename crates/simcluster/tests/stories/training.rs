@@ -68,7 +68,9 @@ fn a_prune_spares_what_is_named_open_or_rolled_out_and_goes_on_beside_a_dead_hos
         let (client, nodes) =
             (sim.client(0).with_timeout(Duration::from_secs(30)), [Name::new(&sim.name(2))?]);
         // The dead host can have opened no version that is saved after a prune has missed it.
-        publish(&client, 5, 5).await?;
+        for step in 3..6 {
+            publish(&client, step, step).await?;
+        }
         assert!(prune(&client, 2).await?.is_empty());
         for step in 6..12 {
             publish(&client, step, step).await?;
@@ -85,11 +87,17 @@ fn a_prune_spares_what_is_named_open_or_rolled_out_and_goes_on_beside_a_dead_hos
         let overtaken = client.withdraw_older(MODEL, &current, one, &nodes, &[].into()).await?;
         assert!(overtaken.is_empty(), "a newer version that was rolled out meanwhile stays");
         let before = client.versions_in_use(MODEL, &nodes).await?;
+        assert_eq!(client.versions_declared_for(MODEL, &nodes, Duration::ZERO).await?, before);
+        assert!(client.versions_declared_for(MODEL, &nodes, Duration::from_hours(1)).await?.is_empty());
         let withdrawn = client.withdraw_older(MODEL, &current, one, &nodes, &before).await?;
 
         assert_eq!(Vec::from_iter(withdrawn.iter().map(|it| it.version.as_str())), ["8"]);
         sim.rest(1).await;
         assert_eq!(prune(&client, 1).await?, ["6", "8", "10"]);
+
+        sim.forget(3).await?;
+        sim.rest(1).await;
+        assert_eq!(prune(&client, 1).await?, ["3", "4"]);
         Ok(())
     });
 }

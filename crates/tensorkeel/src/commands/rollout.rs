@@ -1,6 +1,6 @@
 //! `tensorkeel rollout`: puts a version in the memory of some nodes ahead of their engines, and keeps it there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
@@ -88,11 +88,11 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     } else {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };
-    let started = Instant::now();
+    let (started, mut late) = (Instant::now(), BTreeSet::new());
     let order = async {
         match args.withdraw {
             true => Ok(client.withdraw(&args.model, args.version(), &nodes).await?),
-            false => declare(&args, &client, &nodes, output).await,
+            false => declare(&args, &client, &nodes, &mut late, output).await,
         }
     };
     let asked = if args.keep_last.is_some() { &nodes[..] } else { &[] };
@@ -109,9 +109,13 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         let done =
             replicas.iter().filter(|(_, outcome)| outcome.as_ref().is_ok_and(LoadProgress::is_complete));
         let done = Vec::from_iter(done.map(|(node, _)| node.clone()));
-        let withdrawals =
-            async { client.withdraw_older(&args.model, &version, keep_last, &done, &before?).await }.await;
-        let withdrawals = withdrawals.context("older versions are not withdrawn; a repeat is safe")?;
+        let late = Vec::from_iter(done.iter().filter(|node| late.contains(*node)).cloned());
+        let withdrawals = async {
+            let before =
+                &before? | &client.versions_declared_for(&args.model, &late, started.elapsed()).await?;
+            client.withdraw_older(&args.model, &version, keep_last, &done, &before).await
+        };
+        let withdrawals = withdrawals.await.context("older versions are not withdrawn; a repeat is safe")?;
         let failures =
             withdrawals.into_iter().flat_map(|it| it.replicas).filter(|(_, outcome)| outcome.is_err());
         let mut failures = BTreeMap::from_iter(failures);
@@ -144,7 +148,15 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 /// Repeats the declaration until each node has everything or has refused, or all are stuck.
-async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -> anyhow::Result<Rollout> {
+///
+/// It notes as `late` those that did not answer at first.
+async fn declare(
+    args: &Args,
+    client: &Client,
+    nodes: &[Name],
+    late: &mut BTreeSet<Name>,
+    output: Output,
+) -> anyhow::Result<Rollout> {
     let shards: Vec<&str> = args.shards.iter().map(String::as_str).collect();
     let shards = (!shards.is_empty()).then_some(&shards[..]);
     let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::no_length() };
@@ -175,6 +187,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
                 advanced = Instant::now();
             }
         }
+        late.extend(nodes.iter().filter(|node| !marks.contains_key(*node)).cloned());
         bar.set_length(
             progress().map(|progress| progress.total_bytes).max().unwrap_or(0) * nodes.len() as u64,
         );

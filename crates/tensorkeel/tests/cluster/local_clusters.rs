@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tensorkeel_client::{Client, Key, Source};
 use tensorkeel_cluster::{ClusterOptions, Disk, LocalCluster, Members};
+use tensorkeel_core::{Name, NodeKey};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
@@ -169,12 +170,28 @@ async fn a_whole_cluster_stops_and_comes_back_with_its_disks() -> Result<()> {
     let weights = Source::Buffers(vec![("shard".into(), vec![7; 1000].into())]);
     cluster.connect(0).await?.publish("model", "1", weights).await?;
     assert!(cluster.start_again().await.is_err(), "it started twice");
-    let pids = [cluster.pid(0)?, cluster.pid(2)?, cluster.metadata().pid(0)?];
-    cluster.pause(2)?;
+    let holders = cluster.connect(0).await?.locate("model", "1").await?.holders();
     cluster.kill(3).await?;
 
-    let failure = cluster.stop().await.expect_err("the dead host has announced no stop").to_string();
-    assert!(failure.contains("the last copy of model@1,"), "{failure}");
+    // The dead host has announced no stop.
+    let exits = futures::future::join_all((0..3).map(|host| cluster.terminate(host))).await;
+    for (host, exit) in exits.into_iter().enumerate() {
+        if holders.contains(&NodeKey::of(&Name::new(&cluster.name(host))?)) {
+            let failure = exit.expect_err("it is a holder").to_string();
+            assert!(
+                failure.contains("exit status: 1") && failure.contains("the last copy of model@1,"),
+                "{failure}"
+            );
+        } else {
+            exit?;
+        }
+    }
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    let pids = [cluster.pid(0)?, cluster.pid(2)?, cluster.metadata().pid(0)?];
+    cluster.pause(2)?;
+
+    cluster.stop().await?;
     assert!(!pids.iter().any(|pid| Path::new(&format!("/proc/{pid}")).exists()));
     cluster.start_again().await?;
 

@@ -138,6 +138,17 @@ async fn a_cluster_in_one_rack_restarts_a_host_at_a_time() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_restart_takes_no_drained_host_for_one_that_keeps_sessions() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    cluster.command(0, &["drain", "host-1"]).await?;
+
+    let report = cluster.command(1, &["restart", "host-0", "--with", "false"]).await?;
+
+    assert!(report["error"].to_string().contains("no other host would keep"), "{report}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_restart_neither_begins_nor_goes_on_beside_a_dead_node_that_it_was_not_given() -> Result<()> {
     let cluster = Fixture::start(4).await?;
     let restart = async |host| {

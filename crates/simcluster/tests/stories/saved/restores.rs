@@ -44,6 +44,25 @@ fn a_version_is_not_lost_while_hosts_that_joined_after_the_backup_are_away() {
 }
 
 #[test]
+fn a_node_that_starts_late_undoes_no_forget() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        let (holders, _) = publish(&sim, 0, "1", "bytes").await?;
+        let others = Vec::from_iter((0..5).filter(|host| !holders.contains(host)));
+        restore(&sim, &sim.catalog().back_up().await?, &others[..2]).await?;
+        for &host in &holders {
+            assert!(sim.catalog().forget_absent(&Name::new(&sim.name(host))?).await?);
+        }
+
+        sim.restart(others[2]);
+        sim.ready().await?;
+
+        assert_eq!(lost(&sim, others[2]).await?, ["1"]);
+        Ok(())
+    });
+}
+
+#[test]
 fn files_without_a_record_are_repaired() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4).arg("--repair-after=8s")).await;

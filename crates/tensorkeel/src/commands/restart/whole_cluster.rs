@@ -48,7 +48,7 @@ impl WholeCluster {
         if !self.outlasts(&step) {
             step.retain(|it| it.host == host);
         }
-        ensure!(step.len() < self.map.members.len(), "no other host would keep the sessions of {host}");
+        ensure!(self.leaves_a_keeper(&step), "no other host would keep the sessions of {host}");
         if let Some(Upload { model, version, .. }) = self.last_copy_among(&step) {
             bail!("{host} has the last copy of {model}@{version}");
         }
@@ -76,11 +76,19 @@ impl WholeCluster {
     fn outlasts(&self, members: &[Member]) -> bool {
         let stays = self.staying(members);
         let mut shards = self.map.shards.iter();
-        stays.len() >= members.len()
+        let takers = self.map.members.iter().filter(|it| stays.contains(&it.id) && !it.draining);
+        self.leaves_a_keeper(members)
+            && takers.count() >= members.iter().filter(|it| !it.draining).count()
             && shards.all(|it| {
                 stays.contains(&it.owner) || it.members().filter(|it| !stays.contains(it)).count() < 2
             })
             && self.last_copy_among(members).is_none()
+    }
+
+    /// Whether a node stays that can take the shards, which no drained or transient one does.
+    fn leaves_a_keeper(&self, members: &[Member]) -> bool {
+        let stays = self.staying(members);
+        self.map.members.iter().any(|it| stays.contains(&it.id) && it.may_keep_shards())
     }
 
     /// A version for a part of which no process but those of `members` has vouched.

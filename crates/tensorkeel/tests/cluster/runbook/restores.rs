@@ -576,11 +576,13 @@ async fn a_name_that_a_restore_has_forgotten_takes_only_its_first_contents() -> 
     eventually("it is noted", async || Ok(String::from_utf8_lossy(&std::fs::read(&mark)?).contains("noted")))
         .await?;
 
-    restore_in_place(&cluster, &file, &[0, 1]).await?;
+    for _ in 0..2 {
+        restore_in_place(&cluster, &file, &[0, 1]).await?;
 
-    let other = Source::Buffers(vec![("shard".into(), weights("other"))]);
-    let outcome = cluster.connect(1).await?.publish(MODEL, "first", other).await;
-    assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}");
+        let other = Source::Buffers(vec![("shard".into(), weights("other"))]);
+        let outcome = cluster.connect(1).await?.publish(MODEL, "first", other).await;
+        assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}");
+    }
     publish(&cluster, "first").await?;
     until_whole_on_two_disks(&cluster, "first").await
 }

@@ -130,3 +130,31 @@ async fn the_commands_keep_the_last_versions_in_memory_and_on_disk() -> Result<(
     })
     .await
 }
+
+#[tokio::test]
+async fn a_rollback_withdraws_the_newer_version_from_a_node_that_was_restarting() -> Result<()> {
+    let cluster = LocalCluster::start(options(3, &[])).await?;
+    let (client, socket) = (cluster.connect(0).await?, cluster.socket(0)?);
+    let run =
+        async |args: &[&str]| report(tensorkeel(args).env("TENSORKEEL_SOCKET", &socket).output().await?);
+    let declares = |host, version| {
+        let text = fs::read_to_string(cluster.data_dir(host)?.join("declared.json")).unwrap_or_default();
+        anyhow::Ok(text.contains(version))
+    };
+    for version in ["older", "newer"] {
+        Files::new([0]).publish(&client, version).await?;
+    }
+    run(&["rollout", MODEL, "newer", "--to=host-2"]).await?;
+    cluster.terminate(2).await?;
+    assert!(declares(2, "newer")?);
+
+    let comes_back = async {
+        until("the rollback has begun", async || declares(1, "older")).await?;
+        anyhow::Ok(cluster.restart(2, tensorkeel_cluster::Disk::Same).await?)
+    };
+    let words = ["rollout", MODEL, "older", "--to=host-1,host-2", "--keep-last=1", "--stall-timeout=2min"];
+    let (report, ()) = tokio::try_join!(run(&words), comes_back)?;
+
+    assert!(declares(2, "older")? && !declares(2, "newer")?, "{report}");
+    Ok(())
+}

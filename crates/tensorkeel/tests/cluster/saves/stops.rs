@@ -1,7 +1,9 @@
 //! SIGTERM never takes a saved version away and reports success.
 
 use futures::future::try_join_all;
+use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX, Marked};
 use tensorkeel_cluster::{Disk, Members};
+use tensorkeel_core::Name;
 
 use super::*;
 
@@ -31,6 +33,17 @@ async fn load(cluster: &LocalCluster, files: &Files, left: &[usize]) -> Result<(
         assert!(*loaded.shard(name).await? == *bytes);
     }
     Ok(())
+}
+
+/// Nobody looks the version up there. Only in a new process do settled shards show that the repairer has read their record.
+async fn have_the_record_read(cluster: &LocalCluster, host: usize) -> Result<()> {
+    cluster.restart(host, Disk::Same).await?;
+    let holder = cluster.connect(host).await?;
+    until("it has read the record", async || {
+        let status = holder.status().await?;
+        Ok((status.saved_shards, status.unsettled_shards) == (6, 0))
+    })
+    .await
 }
 
 async fn assert_names_the_version(cluster: &LocalCluster, host: usize) {
@@ -90,9 +103,7 @@ async fn a_last_copy_goes_to_another_host_if_its_receiver_leaves_halfway() -> Re
 #[tokio::test(flavor = "multi_thread")]
 async fn a_last_copy_is_handed_over_without_etcd_and_on_from_there() -> Result<()> {
     let (cluster, files, mut left) = start(5, 0, &[]).await?;
-    let holder = cluster.connect(left[0]).await?;
-    // It then knows the record.
-    holder.locate(MODEL, "1").await?;
+    have_the_record_read(&cluster, left[0]).await?;
     cluster.metadata().kill(Members::All).await?;
 
     try_join_all(left.iter().map(|&host| cluster.terminate(host))).await?;
@@ -130,9 +141,7 @@ async fn a_last_holder_whose_copy_finds_no_taker_names_the_version_and_fails() -
 #[tokio::test(flavor = "multi_thread")]
 async fn a_holder_that_is_cut_off_does_not_take_the_silence_for_a_stop_of_the_whole_cluster() -> Result<()> {
     let (cluster, _, holders) = start(3, 0, &[]).await?;
-    let holder = cluster.connect(holders[0]).await?;
-    // It then knows the record.
-    holder.locate(MODEL, "1").await?;
+    have_the_record_read(&cluster, holders[0]).await?;
     cluster.isolate(holders[0]).await?;
 
     assert_names_the_version(&cluster, holders[0]).await;
@@ -160,13 +169,14 @@ async fn holders_do_not_take_themselves_for_the_whole_cluster_once_a_stalled_hos
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stop_of_all_hosts_but_a_silent_holder_fails_on_the_other_holder_alone() -> Result<()> {
     let (cluster, _, holders) = start(4, 0, &[]).await?;
-    cluster.connect(holders[0]).await?.locate(MODEL, "1").await?;
+    have_the_record_read(&cluster, holders[0]).await?;
     cluster.metadata().kill(Members::All).await?;
     cluster.pause(holders[1])?;
 
-    try_join_all((0..4).filter(|host| !holders.contains(host)).map(|host| cluster.terminate(host))).await?;
+    let others =
+        try_join_all((0..4).filter(|host| !holders.contains(host)).map(|host| cluster.terminate(host)));
 
-    assert_names_the_version(&cluster, holders[0]).await;
+    tokio::join!(others, assert_names_the_version(&cluster, holders[0])).0?;
     Ok(())
 }
 
@@ -187,8 +197,8 @@ async fn a_rolling_restart_copies_nothing() -> Result<()> {
 async fn a_whole_cluster_stops_well_without_etcd_and_host_by_host_but_not_with_a_dead_holder() -> Result<()> {
     let (cluster, files, holders) = start(3, 0, &[]).await?;
     cluster.kill(holders[1]).await?;
-    cluster.terminate((0..3).find(|host| !holders.contains(host)).unwrap()).await?;
-    assert_names_the_version(&cluster, holders[0]).await;
+    let other = cluster.terminate((0..3).find(|host| !holders.contains(host)).unwrap());
+    tokio::join!(other, assert_names_the_version(&cluster, holders[0])).0?;
     cluster.stop().await?;
 
     cluster.start_again().await?;
@@ -203,5 +213,34 @@ async fn a_whole_cluster_stops_well_without_etcd_and_host_by_host_but_not_with_a
         pair.terminate(host).await?;
         assert!(!pair.log(host)?.contains(HANDOVER));
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_cluster_stops_well_beside_hosts_that_were_drained_before_or_after_their_stop() -> Result<()>
+{
+    let (cluster, _, holders) = start(4, 0, &[]).await?;
+    let others = Vec::from_iter((0..4).filter(|host| !holders.contains(host)));
+    let catalog = Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?;
+    let [before, after] = [0, 1].map(|it| Name::new(&cluster.name(others[it])).unwrap());
+    while catalog.set_draining(&before, true, i64::MAX).await? != Marked::Done {}
+    for &host in &others {
+        cluster.terminate(host).await?;
+    }
+    while catalog.set_draining(&after, true, i64::MAX).await? != Marked::Done {}
+    // No process is left that has heard of those stops.
+    try_join_all(holders.iter().map(|&host| cluster.terminate(host))).await?;
+    try_join_all(holders.iter().map(|&host| cluster.restart(host, Disk::Same))).await?;
+    for &host in &holders {
+        let client = cluster.connect(host).await?;
+        until("it serves", async || Ok(client.weights(MODEL, "1").await.is_ok())).await?;
+    }
+
+    try_join_all(holders.iter().map(|&host| cluster.terminate(host))).await?;
+
+    cluster.restart(others[0], Disk::Same).await?;
+    let member = async || catalog.member(&before).await?.context("it is no member");
+    until("it has joined", async || Ok(!member().await?.has_announced_stop())).await?;
+    assert!(member().await?.draining);
     Ok(())
 }

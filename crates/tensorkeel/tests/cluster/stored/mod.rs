@@ -399,9 +399,14 @@ async fn an_import_that_is_killed_at_any_step_loses_nothing() -> Result<()> {
         if host % 2 == 0 {
             // It has saved what it imported, in this build's format. The others' files stay in theirs.
             let imported = fs::read(file(host)?)?;
-            if let Err(failure) = cluster.terminate(host).await.map_err(|it| it.to_string()) {
-                // The host before it was killed, and has announced no stop.
-                assert!(host > 0 && failure.contains("may have the last copy of"), "{failure}");
+            let exit = cluster.terminate(host).await;
+            if host == 0 {
+                exit?;
+            } else {
+                let failure =
+                    exit.expect_err("it is a holder, and the host before it was killed").to_string();
+                let words = format!("may have the last copy of {}@", stored.expected.model);
+                assert!(failure.contains("exit status: 1") && failure.contains(&words), "{failure}");
             }
             assert_ne!(fs::read(file(host)?)?[BODY + 4], imported[BODY + 4]);
         } else {
