@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -16,7 +17,7 @@ use tensorkeel_protocol::saving::{Evidence, Presence, Question, Verdict};
 use tokio::time::{sleep, timeout};
 
 use super::models::failed;
-use super::{CONCURRENT_QUESTIONS, Saves, wire};
+use super::{CONCURRENT_QUESTIONS, Saves, blocking, wire};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Added to that for each file, which may not be in the kernel's caches.
@@ -43,19 +44,16 @@ struct Inquiry<'a> {
 }
 
 /// For each node, the questions and the numbers of their versions.
-type Questions = BTreeMap<NodeId, Vec<(usize, Rc<Question>)>>;
+type Questions = BTreeMap<NodeId, Vec<(usize, Arc<Question>)>>;
 
 impl Saves {
     /// How each saved version stands, or those of one `model`.
     pub(crate) async fn verdicts(&self, model: Option<&ModelName>) -> Result<Vec<(Upload, Verdict)>> {
         let (mut shipments, census) = self.models.catalog.saved_shipments(None).await.map_err(failed)?;
         shipments.retain(|it| model.is_none_or(|model| it.upload.model == *model));
-        let evidence = self.inquire(&shipments, &census, Search::BeforeLoss).await?;
-        Ok(shipments
-            .into_iter()
-            .zip(evidence)
-            .map(|(it, evidence)| (it.upload, evidence.verdict()))
-            .collect())
+        let uploads = Vec::from_iter(shipments.iter().map(|it| it.upload.clone()));
+        let evidence = self.inquire(shipments, &census, Search::BeforeLoss).await?;
+        Ok(blocking(move || uploads.into_iter().zip(evidence.iter().map(Evidence::verdict)).collect()).await)
     }
 
     /// The versions that are lost.
@@ -67,7 +65,7 @@ impl Saves {
     /// Who has what of `upload`, if it is saved.
     pub(crate) async fn evidence_on(&self, upload: UploadId, search: Search) -> Result<Option<Evidence>> {
         let (shipments, census) = self.models.catalog.saved_shipments(Some(upload)).await.map_err(failed)?;
-        Ok(self.inquire(&shipments, &census, search).await?.pop())
+        Ok(self.inquire(shipments, &census, search).await?.pop())
     }
 
     /// Looks for the files of versions whose holders have all ended, whenever a process has and this node `is_in_charge`.
@@ -88,20 +86,20 @@ impl Saves {
         let running = BTreeSet::from_iter(census.members.iter().map(|member| member.id));
         let is_deserted = |holders: &[NodeId]| !holders.iter().any(|holder| running.contains(holder));
         shipments.retain(|it| it.placement_groups.iter().any(|it| is_deserted(&it.holders)));
-        self.inquire(&shipments, &census, Search::InDoubt).await.map(drop)
+        self.inquire(shipments, &census, Search::InDoubt).await.map(drop)
     }
 
     async fn inquire(
         &self,
-        shipments: &[Shipment],
+        shipments: Vec<Shipment>,
         census: &Census,
         search: Search,
     ) -> Result<Vec<Evidence>> {
-        let evidence = shipments.iter().map(|it| Evidence::new(it.upload.manifest, &it.placement_groups));
-        let mut inquiry = Inquiry { saves: self, evidence: evidence.collect(), silent: BTreeSet::new() };
-        inquiry.ask_holders(shipments, census).await;
+        let shipments = Arc::<[Shipment]>::from(shipments);
+        let mut inquiry = Inquiry { saves: self, evidence: Vec::new(), silent: BTreeSet::new() };
+        inquiry.ask_holders(shipments.clone(), census).await;
         inquiry.ask_everybody(census, search).await;
-        inquiry.call_rescuers();
+        inquiry.call_rescuers().await;
         for (shipment, evidence) in shipments.iter().zip(&mut inquiry.evidence) {
             // Its copies may have moved past the questions.
             if evidence.verdict() == Verdict::Lost
@@ -115,32 +113,53 @@ impl Saves {
 }
 
 impl Inquiry<'_> {
-    async fn ask_holders(&mut self, shipments: &[Shipment], census: &Census) {
+    /// Runs `work` off the control thread. Each delta lists its whole chain, so it may take longer than a lease.
+    async fn with_evidence<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Vec<Evidence>) -> T + Send + 'static,
+    ) -> T {
+        let mut evidence = std::mem::take(&mut self.evidence);
+        let (outcome, evidence) = blocking(move || (work(&mut evidence), evidence)).await;
+        self.evidence = evidence;
+        outcome
+    }
+
+    async fn ask_holders(&mut self, shipments: Arc<[Shipment]>, census: &Census) {
         let members = BTreeMap::from_iter(census.members.iter().map(|member| (member.id.key, member.id)));
-        let mut questions = Questions::new();
-        for (version, shipment) in shipments.iter().enumerate() {
-            for placement_group in &shipment.placement_groups {
-                let question = Rc::new(self.evidence[version].question(placement_group.id));
-                for node in placement_group.holders.iter().filter_map(|holder| members.get(&holder.key)) {
-                    questions.entry(*node).or_default().push((version, question.clone()));
+        let prepare = move |evidence: &mut Vec<Evidence>| {
+            let mut questions = Questions::new();
+            for (version, shipment) in shipments.iter().enumerate() {
+                evidence.push(Evidence::new(shipment.upload.manifest, &shipment.placement_groups));
+                for placement_group in &shipment.placement_groups {
+                    let question = Arc::new(evidence[version].question(placement_group.id));
+                    for node in placement_group.holders.iter().filter_map(|holder| members.get(&holder.key)) {
+                        questions.entry(*node).or_default().push((version, question.clone()));
+                    }
                 }
             }
-        }
+            questions
+        };
+        let questions = self.with_evidence(prepare).await;
         self.ask(questions, &BTreeSet::new()).await;
     }
 
     async fn ask_everybody(&mut self, census: &Census, search: Search) {
-        let mut open = Vec::new();
-        for (version, evidence) in self.evidence.iter_mut().enumerate().filter(|(_, it)| !it.is_sound()) {
-            let mut unproven = evidence.unproven();
-            unproven.retain(|(_, worst)| search == Search::InDoubt || *worst != Presence::Unknown);
-            for (id, _) in unproven {
-                open.push((version, Rc::new(evidence.question(id))));
-                if !census.absent.is_empty() {
-                    evidence.doubt(id);
+        let is_anybody_absent = !census.absent.is_empty();
+        let prepare = move |evidence: &mut Vec<Evidence>| {
+            let mut open = Vec::new();
+            for (version, evidence) in evidence.iter_mut().enumerate().filter(|(_, it)| !it.is_sound()) {
+                let mut unproven = evidence.unproven();
+                unproven.retain(|(_, worst)| search == Search::InDoubt || *worst != Presence::Unknown);
+                for (id, _) in unproven {
+                    open.push((version, Arc::new(evidence.question(id))));
+                    if is_anybody_absent {
+                        evidence.doubt(id);
+                    }
                 }
             }
-        }
+            open
+        };
+        let open = self.with_evidence(prepare).await;
         if open.is_empty() {
             return;
         }
@@ -152,7 +171,7 @@ impl Inquiry<'_> {
     /// It waits for no further answer once every version is sound.
     async fn ask(&mut self, questions: Questions, excused: &BTreeSet<NodeId>) {
         let (saves, silent, mut unanswered) = (self.saves, self.silent.clone(), BTreeSet::new());
-        let ask = async |(node, asked): (NodeId, Vec<(usize, Rc<Question>)>)| {
+        let ask = async |(node, asked): (NodeId, Vec<(usize, Arc<Question>)>)| {
             if silent.contains(&node) {
                 return (node, asked, None);
             }
@@ -169,16 +188,23 @@ impl Inquiry<'_> {
                 self.silent.insert(node);
                 unanswered.extend(asked.iter().map(|(version, it)| (*version, it.placement_group)));
             }
-            for ((version, question), holding) in asked.iter().zip(holdings.iter().flatten()) {
-                self.evidence[*version].hear(question.placement_group, node, holding);
-            }
+            self.with_evidence(move |evidence| {
+                for ((version, question), holding) in asked.iter().zip(holdings.iter().flatten()) {
+                    evidence[*version].hear(question.placement_group, node, holding);
+                }
+            })
+            .await;
         }
-        unanswered.into_iter().for_each(|(version, id)| self.evidence[version].doubt(id));
+        self.with_evidence(|all| unanswered.into_iter().for_each(|(version, id)| all[version].doubt(id)))
+            .await;
     }
 
-    fn call_rescuers(&self) {
+    async fn call_rescuers(&mut self) {
         let mut tasks = BTreeMap::<NodeId, Vec<PlacementGroupId>>::new();
-        for (id, node) in self.evidence.iter().filter(|it| !it.is_sound()).flat_map(Evidence::rescuers) {
+        let rescuers = self.with_evidence(|all| {
+            Vec::from_iter(all.iter().filter(|it| !it.is_sound()).flat_map(Evidence::rescuers))
+        });
+        for (id, node) in rescuers.await {
             tasks.entry(node).or_default().push(id);
         }
         for (node, ids) in tasks {

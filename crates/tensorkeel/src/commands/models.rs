@@ -15,7 +15,9 @@ use crate::version_name;
 
 /// The table names no more holders than this. `--json` has them all.
 const SHOWN_HOLDERS: usize = 4;
-const LOST_TIMEOUT: Duration = Duration::from_secs(2);
+const ETCD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The holders look for every file of every version.
+const LOST_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const LOST_ADVICE: &str =
     "start a former holder with its disk, publish the same files again, or delete the version";
 
@@ -108,6 +110,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
 /// The names of the lost versions, or `None` if etcd does not answer soon. A node's own figures need no etcd.
 pub(super) async fn lost_names(client: &Client) -> Option<Vec<String>> {
+    client.with_timeout(ETCD_TIMEOUT).models().await.ok()?;
     let lost = client.with_timeout(LOST_TIMEOUT).lost_versions().await.ok()?;
     Some(lost.iter().map(|upload| format!("{}@{}", upload.model, upload.version)).collect())
 }

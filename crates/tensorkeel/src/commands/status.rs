@@ -51,7 +51,7 @@ struct Report {
     status: NodeStatus,
     hosts: usize,
     shards: usize,
-    /// `None` if etcd does not answer.
+    /// `None` if etcd or the holders do not answer in time.
     lost_versions: Option<Vec<String>>,
     members: Vec<Member>,
     caveat: Option<&'static str>,
@@ -155,8 +155,10 @@ impl fmt::Display for Report {
             "  traffic    {sent} sent, {fetched} fetched, {} to etcd",
             counted(s.metadata_requests, "request")
         )?;
-        if let Some(lost) = self.lost_versions.as_ref().filter(|lost| !lost.is_empty()) {
-            writeln!(f, "  lost       {}: {LOST_ADVICE}", lost.join(", "))?;
+        match self.lost_versions.as_deref() {
+            Some([]) => {}
+            Some(lost) => writeln!(f, "  lost       {}: {LOST_ADVICE}", lost.join(", "))?,
+            None => writeln!(f, "  versions   not checked: etcd or their holders did not answer in time")?,
         }
         s.rdma.iter().try_for_each(|rdma| write_rdma(f, rdma))?;
         writeln!(f)?;

@@ -109,3 +109,15 @@ async fn versions_are_counted_although_the_whole_group_of_the_first_shard_is_dow
 
     until_counted(&cluster, &Vec::from_iter(dead), [0, 1]).await
 }
+
+#[tokio::test]
+async fn status_says_so_if_it_cannot_look_for_lost_versions() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    cluster.metadata().kill(tensorkeel_cluster::Members::All).await?;
+
+    let mut status = tokio::process::Command::new(crate::command::BINARY);
+    let output = status.arg("status").env("TENSORKEEL_SOCKET", cluster.socket(0)?).output().await?;
+
+    assert!(output.status.success() && String::from_utf8(output.stdout)?.contains("not checked"));
+    Ok(())
+}
