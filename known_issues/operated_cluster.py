@@ -6,7 +6,6 @@ import shutil
 import socket
 import subprocess
 import tempfile
-import time
 import urllib.error
 from pathlib import Path
 
@@ -150,31 +149,6 @@ class Node:
 
     def json(self, *words):
         return json.loads(self.run("--json", *words).stdout)
-
-
-def rolling_restart(c, *more, via=0):
-    """Runs `tensorkeel restart` as its service manager. Gives its code, its words and the nodes' codes."""
-    words = [c.binary, "restart", "--with", f'touch {c.dir}/"$NODE".ask', "--step-timeout=40s", *more]
-    command = subprocess.Popen(
-        [*words, "--socket", c[via].socket], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-    )
-    asked, codes = set(), []
-    try:
-        while command.poll() is None:
-            time.sleep(0.1)
-            for node in c.nodes:
-                ask = c.dir / f"{node.name}.ask"
-                if ask.exists():
-                    ask.unlink()
-                    node.process.terminate()
-                    asked.add(node)
-                elif node in asked and not node.runs():
-                    codes.append(node.process.returncode)
-                    asked.remove(node)
-                    node.start()
-    finally:
-        command.kill()
-    return command.returncode, command.stdout.read().strip().splitlines()[-1], codes
 
 
 def lasting_port():

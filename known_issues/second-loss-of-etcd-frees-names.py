@@ -1,13 +1,8 @@
-"""Restoring the same backup a second time lets a later version's name take other contents, with every node up
-on its own disk.
+"""If etcd is lost twice, and one backup is restored both times, a later version's name takes other contents.
 
-All three nodes have loaded m@2, which the backup lacks. After the first restore its name is protected. After
-the second it is not, although all nodes that knew it have started and it was never deleted (so not
-restore-frees-names-of-absent-nodes).
+docs/runbook.md: once a node that knew such a version has started, other contents are a `Conflict`.
 
-Cause: `archive_forgotten` moves the knowledge from the watermarks into etcd's archive, and the new
-generation's watermarks have no archived names. `restore --replace` then deletes that archive, although it
-carries over the replaced members. The control restores once.
+After the first restore only etcd's archive has the name, and no watermark. The control restores once.
 """
 
 # Seconds: 30
@@ -29,10 +24,9 @@ def main():
         for node in c.nodes:
             with node.connect().weights("m", "2"):
                 pass
-        for attempt in range(1 if IS_CONTROL else 2):
+        for _ in range(1 if IS_CONTROL else 2):
             c.stop()
-            if attempt == 0:
-                c.start_etcd(wipe=True)
+            c.start_etcd(wipe=True)
             c.on_etcd("metadata", "restore", file, "--replace")
             c.start()
             time.sleep(2)
