@@ -8,7 +8,7 @@
 
 **Fix.** It evicts that much only if the drive's count shows no lack.
 
-**Test.** That test, which shows the race only by chance.
+**Test.** That test, which shows the race only by chance. A loop of its scene showed it in 3 of 20 runs just before the fix, and in none of 66 after it.
 
 **Cost.** None.
 
