@@ -86,6 +86,68 @@ def test_a_reader_alone_cannot_allow_another_number_of_ranks(
     assert bytes(client.cache(namespace).read("agent")[0].data) == b"00001111"
 
 
+PROMPT = [b"key-%d" % position for position in range(8)]
+
+
+def store(caches: list[tk.Cache], name: str, part: bytes, length: int = len(PROMPT)) -> None:
+    together(lambda cache: cache.open(name).append(PROMPT[:length], [part] * length), caches)
+
+
+def found_by(cache: tk.Cache) -> bytes:
+    return b"".join(block.data for block in cache.resolve(PROMPT))
+
+
+@pytest.mark.parametrize("ranks", [2, 4])
+def test_a_turn_with_any_ranks_replaces_blocks_written_without_it(
+    shared_cluster: tk.LocalCluster, namespace: str, ranks: int
+) -> None:
+    store(engine(shared_cluster, 0, namespace, 2), "agent", b"old!", 4)
+    client = shared_cluster.connect(0)
+    new = [client.cache(namespace, rank=it, ranks=ranks, engine="new", any_ranks=True) for it in range(ranks)]
+    together(lambda cache: cache.put(PROMPT[:6], [b"n"] * 6), new)
+
+    turns = [cache.turn("agent") for cache in new]
+    for turn in turns:
+        assert b"".join(block.data for block in turn.resolve(PROMPT)) == b"n" * 6
+    together(lambda turn: turn.append(PROMPT[6:], [b"n"] * 2, at=6), turns)
+    assert found_by(new[0]) == b"n" * 8
+
+
+def test_ranks_find_a_prompt_in_another_session_after_a_rewind(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
+    readers = [client.cache(namespace, rank=it, ranks=2, engine="readers") for it in range(2)]
+    store(writers, "one", b"1")
+    assert [found_by(cache) for cache in readers] == [b"1" * 8] * 2
+    store(writers, "two", b"2")
+    together(lambda cache: cache.open("one").truncate(2), writers)
+    assert [found_by(cache) for cache in readers] == [b"2" * 8] * 2
+
+
+def test_a_save_between_two_ranks_searches_mixes_no_versions(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    caches = engine(shared_cluster, 0, namespace, 2)
+    store(caches, "one", b"1", 4)
+    assert found_by(caches[0]) == b"1111"
+    store(caches, "two", b"2")
+    assert found_by(caches[1])[:4] == b"1111"
+
+
+@pytest.mark.parametrize("lead", [2, 5])
+def test_a_rank_that_is_several_searches_behind_gets_no_other_version(
+    shared_cluster: tk.LocalCluster, namespace: str, lead: int
+) -> None:
+    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
+    first, late = (client.cache(namespace, rank=it, ranks=2, engine="readers") for it in range(2))
+    store(writers, "one", b"1")
+    assert {found_by(cache) for cache in [first] * lead + [late] * (lead - 1)} == {b"1" * 8}
+    writers[0].free("one")
+    store(writers, "two", b"2")
+    assert [found_by(cache) for cache in (late, late, first)] == [b"", b"2" * 8, b"2" * 8]
+
+
 def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:
     first, second = engine(shared_cluster, 0, namespace, 2)
     contents = fresh(2)

@@ -31,6 +31,8 @@ struct Pinned {
     ends: Vec<u32>,
     /// The views that it was joined from, if any. It then has no pin of its own.
     sources: Vec<Blocks>,
+    /// Whether the first missed block is there, but of another number of ranks.
+    ends_at_foreign: bool,
 }
 
 impl Blocks {
@@ -38,13 +40,29 @@ impl Blocks {
         // A session may have blocks of another number of ranks, which are missed. One call has written all of a chunk.
         let is_foreign =
             |span: &Span| connection.mapping.block(*span, 0).is_ok_and(|it| part.own_key(it.key).is_none());
-        if part != Part::WHOLE
-            && let Some(first) = view.spans.iter().position(is_foreign)
-        {
+        let first_foreign = if part == Part::WHOLE { None } else { view.spans.iter().position(is_foreign) };
+        if let Some(first) = first_foreign {
             let foreign: u32 = view.spans.drain(first..).map(|span| span.blocks).sum();
             (view.missed, view.arriving, view.shed) = (view.missed + view.arriving + foreign, 0, false);
         }
-        Self::of_sources(connection, namespace, part, view, Vec::new())
+        let mut blocks = Self::of_sources(connection, namespace, part, view, Vec::new());
+        Arc::get_mut(&mut blocks.0).expect("it is new").ends_at_foreign = first_foreign.is_some();
+        blocks
+    }
+
+    /// The position of the first block whose key is not stored as this rank stores its keys, even if that is missed.
+    pub(crate) fn first_keyed_otherwise(&self) -> Option<u32> {
+        let Pinned { connection, part, view, ends_at_foreign, .. } = &*self.0;
+        let is_marked = |span: &Span| {
+            connection.mapping.block(*span, 0).is_ok_and(|it| part.own_key(it.key) != Some(it.key))
+        };
+        if *part != Part::WHOLE
+            && *part == part.for_any_ranks()
+            && let Some(first) = view.spans.iter().position(is_marked)
+        {
+            return Some(view.spans[..first].iter().map(|span| span.blocks).sum());
+        }
+        ends_at_foreign.then(|| self.len())
     }
 
     /// The first `len` of these blocks and then `rest`, unless the node has restarted between the two.
@@ -139,7 +157,15 @@ impl Blocks {
             end += span.blocks;
             end
         });
-        Self(Arc::new(Pinned { ends: ends.collect(), connection, namespace, part, view, sources }))
+        Self(Arc::new(Pinned {
+            ends: ends.collect(),
+            connection,
+            namespace,
+            part,
+            view,
+            sources,
+            ends_at_foreign: false,
+        }))
     }
 
     /// The pin, and the connection on which it means something.

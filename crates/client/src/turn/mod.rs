@@ -323,8 +323,10 @@ impl Turn {
     ///
     /// It also notes whether `listed`, the session's answer, has diverged from the prompt.
     fn switch_to_keys(&self, listed: &Blocks, prompt: &(impl Prompt + ?Sized)) -> Option<u32> {
-        let agreed = agreeing(listed, prompt);
-        let has_diverged = agreed < listed.len();
+        // No search by keys would find what is appended after such a block.
+        let other = listed.first_keyed_otherwise();
+        let agreed = agreeing(listed, prompt).min(other.unwrap_or(u32::MAX));
+        let has_diverged = agreed < listed.len() || other.is_some();
         self.state.lock().has_diverged = has_diverged;
         (agreed < prompt.blocks() && (has_diverged || is_exhausted(listed))).then_some(agreed)
     }

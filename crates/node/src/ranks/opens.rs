@@ -86,7 +86,8 @@ impl Opens {
         let place = kinds.iter().position(|it| it.latest.is(opening));
         let followed = place.filter(|&place| kinds[place].tally.is_behind(part));
         let place = followed.unwrap_or_else(|| {
-            let tally = place.map_or_else(|| OpenTally::new(part.ranks()), |place| kinds.remove(place).tally);
+            let tally =
+                place.map_or_else(|| OpenTally::new(part.ranks()), |place| kinds.remove(place).into_tally());
             let open = Open { opening: opening.clone(), began: Instant::now(), outcome: SetOnce::new() };
             kinds.push(Kind { tally, latest: Rc::new(open) });
             kinds.len() - 1
@@ -126,6 +127,16 @@ impl Opens {
 
 fn latest(kinds: &[Kind]) -> &Rc<Open> {
     &kinds.last().expect("no empty list is kept").latest
+}
+
+impl Kind {
+    /// The count from which the next open goes on. Ranks that have not seen a failure by then will not repeat it.
+    fn into_tally(mut self) -> OpenTally {
+        if matches!(self.latest.outcome.get(), Some(Err(_))) {
+            self.tally.strike_latest();
+        }
+        self.tally
+    }
 }
 
 impl Open {

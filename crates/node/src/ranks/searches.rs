@@ -92,7 +92,7 @@ impl Searches {
         self.agree(engine, Readers::new(namespace, part), 0, batch)
     }
 
-    /// Call it once all ranks have come for a write. None of them is then still to find its keys.
+    /// Call it once all ranks have come for a write.
     pub(super) fn note_write(&self, namespace: &Namespace, part: Part, write: &Request) {
         let new = match write {
             Request::Session(SessionRequest::Append(append)) => &append.new,
@@ -116,11 +116,16 @@ impl Searches {
             (&search, &found)
             && let Some((agreed, versions)) = self.earlier_versions(readers, query, &engine.versions_in(view))
         {
+            // Versions that all ranks have had are not worth a shorter prefix.
+            let is_settled = query.keys[agreed..versions.len()]
+                .iter()
+                .all(|key| self.sightings.borrow().is_settled(readers, KeyHash::of(key.as_bytes())));
+            let needed = if is_settled { len(view) } else { agreed + 1 };
             engine.release(view.pin);
             let exact = Query { versions: Some(versions), ..query.clone() };
             found = serve(Search::Resolve(exact, *limit)).await?;
             if let Response::View(view) = &found
-                && view.spans.iter().map(|span| span.blocks as usize).sum::<usize>() <= agreed
+                && len(view) < needed
             {
                 engine.release(view.pin);
                 found = serve(search.clone()).await?;
@@ -206,6 +211,10 @@ impl Searches {
 /// Whether a search that ends at the earlier of two deadlines takes less than a quarter from the other call's time.
 fn are_close(one: Instant, other: Instant) -> bool {
     one.max(other) - one.min(other) <= one.max(other).saturating_duration_since(Instant::now()) / 4
+}
+
+fn len(view: &View) -> usize {
+    view.spans.iter().map(|span| span.blocks as usize).sum()
 }
 
 /// Misses all but the first `len` blocks.

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::MAX_LAG;
 
-/// The most keys of one generation. Its table then takes about 30 MB.
+/// The most keys of one generation. Its table then takes about 40 MB.
 const MAX_KEYS: usize = 300_000;
 
 /// In two generations, so that forgetting costs nothing for each key.
@@ -38,8 +38,37 @@ pub(super) struct Readers {
 #[derive(Clone, Copy)]
 struct Sighting {
     version: Version,
-    /// A bit for each rank that has been answered while another has not.
-    ahead: u64,
+    leads: Leads,
+}
+
+/// How many more answers each rank has had than the slowest, up to 15. Word `n` has bit `n` of every rank's number.
+#[derive(Clone, Copy, Default)]
+struct Leads([u64; 4]);
+
+impl Leads {
+    fn count(&mut self, readers: Readers) {
+        let mut carry = readers.ranks & !self.0.iter().fold(u64::MAX, |full, word| full & word);
+        for word in &mut self.0 {
+            (*word, carry) = (*word ^ carry, *word & carry);
+        }
+        if self.ahead() == readers.all {
+            let mut borrow = readers.all;
+            for word in &mut self.0 {
+                (*word, borrow) = (*word ^ borrow, !*word & borrow);
+            }
+        }
+    }
+
+    /// A bit for each rank that has a lead.
+    fn ahead(self) -> u64 {
+        self.0.iter().fold(0, |ahead, word| ahead | word)
+    }
+
+    /// Whether some rank has had more answers than one of `readers`.
+    fn is_behind(self, readers: Readers) -> bool {
+        let narrow = |first: u64, word: &u64| if first & word == 0 { first } else { first & word };
+        readers.ranks & !self.0.iter().rfold(readers.all, narrow) != 0
+    }
 }
 
 impl Sightings {
@@ -59,27 +88,31 @@ impl Sightings {
         for (place, &(key, version)) in blocks.iter().enumerate() {
             let mut sighting = match self.get(readers, key) {
                 Some(known) if known.version == version => known,
-                Some(known) if known.ahead != 0 && readers.ranks & !known.ahead != 0 => {
+                Some(known) if known.leads.is_behind(readers) => {
                     end.get_or_insert(place);
                     known
                 }
                 _ if end.is_some() => continue,
-                _ => Sighting { version, ahead: 0 },
+                _ => Sighting { version, leads: Leads::default() },
             };
-            sighting.ahead |= readers.ranks;
-            if sighting.ahead == readers.all {
-                sighting.ahead = 0;
-            }
+            sighting.leads.count(readers);
             self.young.insert((readers.scope, key), sighting);
         }
         end
     }
 
-    /// For keys that the engine has stored anew.
+    /// Whether no rank is still to find what another has found for `key`.
+    pub(super) fn is_settled(&self, readers: Readers, key: KeyHash) -> bool {
+        self.get(readers, key).is_none_or(|it| it.leads.ahead() == 0)
+    }
+
+    /// For keys that the engine has stored anew. Those stay that some rank is still to find.
     pub(super) fn forget(&mut self, readers: Readers, keys: impl Iterator<Item = KeyHash>) {
         for key in keys {
-            self.young.remove(&(readers.scope, key));
-            self.old.remove(&(readers.scope, key));
+            if self.is_settled(readers, key) {
+                self.young.remove(&(readers.scope, key));
+                self.old.remove(&(readers.scope, key));
+            }
         }
     }
 

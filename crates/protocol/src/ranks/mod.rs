@@ -74,6 +74,12 @@ impl OpenTally {
         follows
     }
 
+    /// Takes the latest open out of the count.
+    pub fn strike_latest(&mut self) {
+        let earlier = self.0.iter().max().map_or(0, |most| most.saturating_sub(1));
+        self.0.iter_mut().for_each(|opens| *opens = earlier.min(*opens));
+    }
+
     /// Whether another rank has made more opens.
     pub fn is_behind(&self, part: Part) -> bool {
         self.0.iter().any(|&opens| opens > self.0[part.rank()])

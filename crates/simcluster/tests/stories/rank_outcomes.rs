@@ -129,6 +129,29 @@ fn an_open_that_is_refused_to_one_rank_is_refused_to_all() {
 }
 
 #[test]
+fn ranks_stay_in_step_after_one_has_repeated_a_failed_open() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let engine = engine(0).await?;
+        sim.etcd().pause();
+        sim.partition(&[0], &[1, 2]);
+        ensure!(engine[0].open("agent").await.is_err());
+        sim.rest(1).await;
+        sim.heal();
+        sim.etcd().resume();
+        sim.rest(5).await;
+        for cache in &engine {
+            cache.open("agent").await?;
+        }
+        let mut handles = Vec::new();
+        for cache in engine.iter().rev() {
+            handles.insert(0, cache.open("agent").await?);
+        }
+        all_stored(append(&handles, 0..1, 40).await)
+    });
+}
+
+#[test]
 fn ranks_fall_back_together() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;

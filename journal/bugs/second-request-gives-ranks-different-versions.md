@@ -1,0 +1,13 @@
+# A second request gave ranks different versions
+
+**How it showed.** One rank resolved a prompt twice. Its blocks were freed between another rank's two searches, and that one got other versions.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** One bit said that a rank was ahead, so the late rank's first search made them even.
+
+**Fix.** `Leads` counts up to 15 answers for each rank. Only one version is kept for a key: see `known_issues/leading-rank-hides-its-earlier-version.py`.
+
+**Test.** `test_a_rank_that_is_several_searches_behind_gets_no_other_version` in `python/tests/test_ranks.py`.
+
+**Cost.** 24 more bytes for each key. If a version is gone, a rank misses as often as it is behind, or until the first searches again.
