@@ -6,8 +6,8 @@
 
 **Cause.** A search preferred the versions that the engine had found before, however few were left.
 
-**Fix.** Once all ranks have had those versions, they are preferred only if the prefix is no shorter. Until then they still are: see `known_issues/lone-rank-misses-after-a-rewind.py`.
+**Fix.** Only a rank that is behind another takes a shorter prefix for their sake.
 
-**Test.** `test_ranks_find_a_prompt_in_another_session_after_a_rewind` in `python/tests/test_ranks.py`.
+**Test.** `test_ranks_find_a_prompt_in_another_session_after_a_rewind` and `test_a_late_rank_misses_the_search_whose_version_the_first_has_left_behind` in `python/tests/test_ranks.py`.
 
 **Cost.** One more search, once.

@@ -6,8 +6,8 @@
 
 **Cause.** One bit said that a rank was ahead, so the late rank's first search made them even.
 
-**Fix.** `Leads` counts up to 15 answers for each rank. Only one version is kept for a key: see `known_issues/leading-rank-hides-its-earlier-version.py`.
+**Fix.** `Leads` counts up to 15 answers for each rank. If the foremost rank goes on to a new version, the others miss in the searches for which it had the old one.
 
-**Test.** `test_a_rank_that_is_several_searches_behind_gets_no_other_version` in `python/tests/test_ranks.py`.
+**Test.** `test_a_rank_that_is_several_searches_behind_gets_no_other_version` and `test_a_late_rank_misses_the_search_whose_version_the_first_has_left_behind` in `python/tests/test_ranks.py`.
 
-**Cost.** 24 more bytes for each key. If a version is gone, a rank misses as often as it is behind, or until the first searches again.
+**Cost.** 32 more bytes for each key. If a version is gone, a rank misses as often as it is behind.

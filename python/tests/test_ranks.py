@@ -148,6 +148,19 @@ def test_a_rank_that_is_several_searches_behind_gets_no_other_version(
     assert [found_by(cache) for cache in (late, late, first)] == [b"", b"2" * 8, b"2" * 8]
 
 
+@pytest.mark.parametrize("kept", [0, 2])
+def test_a_late_rank_misses_the_search_whose_version_the_first_has_left_behind(
+    shared_cluster: tk.LocalCluster, namespace: str, kept: int
+) -> None:
+    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
+    first, late = (client.cache(namespace, rank=it, ranks=2, engine="readers") for it in range(2))
+    store(writers, "one", b"1")
+    assert found_by(first) == b"1" * 8
+    store(writers, "two", b"2")
+    together(lambda cache: cache.open("one").truncate(kept), writers)
+    assert [found_by(cache) for cache in (first, late, late)] == [b"2" * 8, b"", b"2" * 8]
+
+
 def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:
     first, second = engine(shared_cluster, 0, namespace, 2)
     contents = fresh(2)

@@ -114,13 +114,11 @@ impl Searches {
         let mut found = serve(search.clone()).await?;
         if let (Search::Resolve(query, limit) | Search::Stream(query, limit), Response::View(view)) =
             (&search, &found)
-            && let Some((agreed, versions)) = self.earlier_versions(readers, query, &engine.versions_in(view))
+            && let Some((agreed, versions)) =
+                self.earlier_versions(readers, query, &engine.versions_in(view), view.arriving > 0)
         {
-            // Versions that all ranks have had are not worth a shorter prefix.
-            let is_settled = query.keys[agreed..versions.len()]
-                .iter()
-                .all(|key| self.sightings.borrow().is_settled(readers, KeyHash::of(key.as_bytes())));
-            let needed = if is_settled { len(view) } else { agreed + 1 };
+            // Only a rank that is behind takes a shorter prefix for the sake of the earlier versions.
+            let needed = if self.are_behind(readers, &query.keys[agreed]) { agreed + 1 } else { len(view) };
             engine.release(view.pin);
             let exact = Query { versions: Some(versions), ..query.clone() };
             found = serve(Search::Resolve(exact, *limit)).await?;
@@ -140,13 +138,21 @@ impl Searches {
         readers: Readers,
         query: &Query,
         found: &[(KeyHash, Version)],
+        is_arriving: bool,
     ) -> Option<(usize, Vec<Version>)> {
+        // What another rank has had was local, so what is being fetched in its place may be another version.
+        let next = query.keys.get(found.len()).filter(|_| is_arriving);
+        let doubted = next.is_some_and(|key| self.are_behind(readers, key)).then_some(found.len());
         let mut sightings = self.sightings.borrow_mut();
         let earlier = sightings.version(readers);
         let differs = |&at: &usize| earlier(found[at].0).is_some_and(|version| version != found[at].1);
-        let agreed = (query.known as usize..found.len()).find(differs)?;
+        let agreed = (query.known as usize..found.len()).find(differs).or(doubted)?;
         let rest = query.keys[agreed..].iter().map_while(|key| earlier(KeyHash::of(key.as_bytes())));
         Some((agreed, found[..agreed].iter().map(|(_, version)| *version).chain(rest).collect()))
+    }
+
+    fn are_behind(&self, readers: Readers, key: &Key) -> bool {
+        self.sightings.borrow().are_behind(readers, KeyHash::of(key.as_bytes()))
     }
 
     /// Ends what was `found` where ranks that are ahead have another version. Its first `known` blocks are not used.

@@ -39,6 +39,8 @@ pub(super) struct Readers {
 struct Sighting {
     version: Version,
     leads: Leads,
+    /// How many of the foremost rank's last answers had this version.
+    answers: u8,
 }
 
 /// How many more answers each rank has had than the slowest, up to 15. Word `n` has bit `n` of every rank's number.
@@ -64,10 +66,17 @@ impl Leads {
         self.0.iter().fold(0, |ahead, word| ahead | word)
     }
 
-    /// Whether some rank has had more answers than one of `readers`.
-    fn is_behind(self, readers: Readers) -> bool {
-        let narrow = |first: u64, word: &u64| if first & word == 0 { first } else { first & word };
-        readers.ranks & !self.0.iter().rfold(readers.all, narrow) != 0
+    /// How many answers the slowest of `readers` is behind the foremost rank.
+    fn lag(self, readers: Readers) -> u8 {
+        let most = |mut ranks: u64, words: [u64; 4]| {
+            words.iter().rfold(0, |number, word| {
+                let is_set = ranks & word != 0;
+                ranks = if is_set { ranks & word } else { ranks };
+                2 * number + u8::from(is_set)
+            })
+        };
+        let least = 15 - most(readers.ranks, self.0.map(|word| !word));
+        most(readers.all, self.0) - least
     }
 }
 
@@ -87,29 +96,33 @@ impl Sightings {
         let mut end = None;
         for (place, &(key, version)) in blocks.iter().enumerate() {
             let mut sighting = match self.get(readers, key) {
-                Some(known) if known.version == version => known,
-                Some(known) if known.leads.is_behind(readers) => {
+                Some(known) if known.version == version && known.leads.lag(readers) <= known.answers => known,
+                Some(known) if known.leads.lag(readers) > 0 => {
                     end.get_or_insert(place);
                     known
                 }
                 _ if end.is_some() => continue,
-                _ => Sighting { version, leads: Leads::default() },
+                Some(known) => Sighting { version, answers: 0, ..known },
+                None => Sighting { version, leads: Leads::default(), answers: 0 },
             };
+            if readers.each().any(|reader| sighting.leads.lag(reader) == 0) {
+                sighting.answers = sighting.answers.saturating_add(1);
+            }
             sighting.leads.count(readers);
             self.young.insert((readers.scope, key), sighting);
         }
         end
     }
 
-    /// Whether no rank is still to find what another has found for `key`.
-    pub(super) fn is_settled(&self, readers: Readers, key: KeyHash) -> bool {
-        self.get(readers, key).is_none_or(|it| it.leads.ahead() == 0)
+    /// Whether `readers` are still to find what another rank has found for `key`.
+    pub(super) fn are_behind(&self, readers: Readers, key: KeyHash) -> bool {
+        self.get(readers, key).is_some_and(|it| it.leads.lag(readers) > 0)
     }
 
     /// For keys that the engine has stored anew. Those stay that some rank is still to find.
     pub(super) fn forget(&mut self, readers: Readers, keys: impl Iterator<Item = KeyHash>) {
         for key in keys {
-            if self.is_settled(readers, key) {
+            if self.get(readers, key).is_some_and(|it| it.leads.ahead() == 0) {
                 self.young.remove(&(readers.scope, key));
                 self.old.remove(&(readers.scope, key));
             }
@@ -139,6 +152,11 @@ impl Readers {
 
     pub(super) fn and(self, rank: usize) -> Self {
         Self { ranks: self.ranks | 1 << rank, ..self }
+    }
+
+    fn each(self) -> impl Iterator<Item = Self> {
+        let bits = (self.ranks.trailing_zeros()..=self.ranks.ilog2()).map(|rank| 1_u64 << rank);
+        bits.filter(move |bit| self.ranks & bit != 0).map(move |ranks| Self { ranks, ..self })
     }
 
     pub(super) fn are_all(self) -> bool {

@@ -53,6 +53,30 @@ fn a_late_rank_gets_the_versions_that_the_first_has_got() {
 }
 
 #[test]
+fn a_late_ranks_stream_follows_the_first_through_several_sessions() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (there, here) = (engine(0).await?, engine(1).await?);
+        for at in (0..800).step_by(100) {
+            all_stored(append(&open(&there, &format!("far-{at}")).await?, at..at + 11, 40).await)?;
+            all_stored(append(&open(&here, &format!("near-{at}")).await?, at..at + 8, 48).await)?;
+            try_join_all(here.iter().enumerate().map(|(rank, it)| it.put(parts(rank, at..at + 4, 56))))
+                .await?;
+            sim.rest(1).await;
+            let mut found = Vec::new();
+            for cache in &here {
+                let (mut stream, own) = (cache.stream(keys(at..at + 11), None)?, found.push_mut(Vec::new()));
+                while let Some(batch) = stream.next().await? {
+                    own.extend(versions(&batch));
+                }
+            }
+            ensure!(found.iter().all(|it| it.len() == 11 && *it == found[0]), "{found:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_late_rank_misses_once_if_the_first_ranks_version_is_gone() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
