@@ -5,6 +5,10 @@ use tensorkeel_simcluster::DriveFault;
 
 use super::*;
 
+async fn assert_fails_without_a_last_copy(sim: &Sim) {
+    assert!(sim.terminate(0).await.is_err_and(|it| it.to_string().contains("Status(2)")));
+}
+
 async fn assert_one_fails(sim: &Sim, hosts: impl IntoIterator<Item = usize>) {
     let exits = join_all(hosts.into_iter().map(|host| sim.terminate(host))).await;
     assert!(exits.into_iter().filter_map(Result::err).any(|it| it.to_string().contains("Status(1)")));
@@ -90,7 +94,7 @@ fn a_node_that_cannot_save_its_directory_does_not_end_well() {
         sim.rest(5).await;
         fs::create_dir_all(format!("{}/directory/in-the-way", sim.data_dir(0)))?;
 
-        assert_one_fails(&sim, [0]).await;
+        assert_fails_without_a_last_copy(&sim).await;
         Ok(())
     });
 }
@@ -102,7 +106,7 @@ fn a_node_whose_disk_hangs_gives_up_saving_its_directory() {
         sim.rest(5).await;
         sim.set_all_drives(0, Some(DriveFault::Hung));
 
-        assert_one_fails(&sim, [0]).await;
+        assert_fails_without_a_last_copy(&sim).await;
         Ok(())
     });
 }
