@@ -328,6 +328,10 @@ impl Drop for Pinned {
     fn drop(&mut self) {
         if self.sources.is_empty() {
             self.connection.wire.release(&self.view);
+            // Until the node knows, it keeps the other ranks to these versions.
+            if self.part != Part::WHOLE && !self.view.spans.is_empty() {
+                self.connection.wire.send_now();
+            }
         }
     }
 }

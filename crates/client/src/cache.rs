@@ -99,8 +99,8 @@ impl Cache {
 
     /// The session's blocks in local memory, without moving it. [`Error::Miss`] if there is no such session.
     pub async fn read(&self, name: &str) -> Result<Blocks> {
-        let request = SessionRequest::Read(self.session_id(name)?, self.client.fetch_limit);
-        self.client.view(&self.namespace, Request::Session(request)).await
+        let request = JointRequest::Read(self.session_id(name)?, self.client.fetch_limit);
+        self.client.view(&self.namespace, request.by(self.client.part)).await
     }
 
     /// Creates `child` on this host, sharing the first `blocks` of `parent`, or all of them.

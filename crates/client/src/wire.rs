@@ -187,6 +187,11 @@ impl Wire {
         self.post_within(&mut state, Request::Release(view.pin), linger);
     }
 
+    /// Sends what is waiting for a call to carry it.
+    pub(crate) fn send_now(&self) {
+        self.flush(&mut self.state.lock());
+    }
+
     fn post_within(&self, state: &mut State, request: Request, linger: Duration) {
         state.enqueue(request, u64::MAX);
         self.flush_within(state, linger);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Attachment, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, SessionRequest,
+    Attachment, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, Search, SessionRequest,
 };
 use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Version};
 use tokio::time::{sleep, timeout_at};
@@ -335,11 +335,11 @@ impl Turn {
         let (keys, versions) = stretch(prompt, 0);
         let (query, limit) = (self.cache.keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
         let query = Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), ..query };
-        let request = SessionRequest::ResolveStale(self.id.name.clone(), query, limit);
+        let request = JointRequest::Search(Search::Stale(self.id.name.clone(), query, limit));
         Ok(self
             .cache
             .client
-            .view(&self.id.namespace, Request::Session(request))
+            .view(&self.id.namespace, request.by(self.cache.client.part))
             .await?
             .out_of(prompt.blocks()))
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, PinId, Put, Query, Request, SessionRequest};
-use crate::{BlockInfo, Error, Key, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId};
+use crate::{BlockInfo, Error, Key, KeyList, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Version};
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
@@ -53,9 +53,11 @@ pub enum JointRequest {
     Next(Namespace, PinId),
     /// Asks whether the ranks give up the open or append that is under way. Answered as [`SessionRequest::IsDown`] is.
     GivesUp(SessionId),
+    /// As [`SessionRequest::Read`].
+    Read(SessionId, Option<FetchLimit>),
 }
 
-/// The [`KeyRequest`]s that look for blocks.
+/// The requests that look for blocks by their keys.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Search {
     /// As [`KeyRequest::Resolve`].
@@ -64,6 +66,8 @@ pub enum Search {
     Stream(Query, Option<FetchLimit>),
     /// As [`KeyRequest::PrefixLen`].
     PrefixLen(Query),
+    /// As [`SessionRequest::ResolveStale`].
+    Stale(Name, Query, Option<FetchLimit>),
 }
 
 /// A call that gives a handle.
@@ -258,25 +262,45 @@ impl From<JointWrite> for Request {
 impl Search {
     /// What it looks for.
     pub fn query(&self) -> &Query {
-        let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = self;
+        let (Self::Resolve(query, _)
+        | Self::Stream(query, _)
+        | Self::PrefixLen(query)
+        | Self::Stale(_, query, _)) = self;
         query
     }
 
     /// The same search for `keys`.
     #[must_use]
     pub fn of(mut self, keys: Arc<Vec<Key>>) -> Self {
-        let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = &mut self;
+        let (Self::Resolve(query, _)
+        | Self::Stream(query, _)
+        | Self::PrefixLen(query)
+        | Self::Stale(_, query, _)) = &mut self;
         query.keys = keys;
         self
     }
+
+    /// The same search for these first `versions`, answered in one view.
+    #[must_use]
+    pub fn exactly(self, versions: Vec<Version>) -> Self {
+        let exact = |query| Query { versions: Some(versions), ..query };
+        match self {
+            Self::Resolve(query, limit) | Self::Stream(query, limit) => Self::Resolve(exact(query), limit),
+            Self::PrefixLen(query) => Self::PrefixLen(exact(query)),
+            Self::Stale(name, query, limit) => Self::Stale(name, exact(query), limit),
+        }
+    }
 }
 
-impl From<Search> for KeyRequest {
+impl From<Search> for Request {
     fn from(search: Search) -> Self {
         match search {
-            Search::Resolve(query, limit) => Self::Resolve(query, limit),
-            Search::Stream(query, limit) => Self::Stream(query, limit),
-            Search::PrefixLen(query) => Self::PrefixLen(query),
+            Search::Resolve(query, limit) => Self::Keys(KeyRequest::Resolve(query, limit)),
+            Search::Stream(query, limit) => Self::Keys(KeyRequest::Stream(query, limit)),
+            Search::PrefixLen(query) => Self::Keys(KeyRequest::PrefixLen(query)),
+            Search::Stale(name, query, limit) => {
+                Self::Session(SessionRequest::ResolveStale(name, query, limit))
+            }
         }
     }
 }
@@ -289,7 +313,7 @@ impl JointRequest {
             Self::Write(write) => write.destination().namespace().clone(),
             Self::Search(search) => search.query().namespace.clone(),
             Self::Enlist(namespace) | Self::Next(namespace, _) => namespace.clone(),
-            Self::GivesUp(session) => session.namespace.clone(),
+            Self::GivesUp(session) | Self::Read(session, _) => session.namespace.clone(),
         }
     }
 
@@ -298,7 +322,10 @@ impl JointRequest {
         match (part, self) {
             (Part::WHOLE, Self::Open(opening)) => opening.into(),
             (Part::WHOLE, Self::Write(write)) => write.into(),
-            (Part::WHOLE, Self::Search(search)) => Request::Keys(search.into()),
+            (Part::WHOLE, Self::Search(search)) => search.into(),
+            (Part::WHOLE, Self::Read(session, limit)) => {
+                Request::Session(SessionRequest::Read(session, limit))
+            }
             (Part::WHOLE, Self::Next(_, pin)) => Request::Keys(KeyRequest::Next(pin)),
             (Part::WHOLE, Self::GivesUp(session)) => Request::Session(SessionRequest::IsDown(session.slot())),
             (_, request) => Request::Joint(part, request),

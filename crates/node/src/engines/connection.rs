@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{
-    Answer, Call, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response, SessionRequest,
-    clock_offset_us,
+    Answer, Call, JointRequest, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response,
+    SessionRequest, clock_offset_us,
 };
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Result};
@@ -150,7 +150,8 @@ impl<S: Service> Connection<S> {
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => {
                 let _place = match &request {
-                    Request::Session(SessionRequest::Read(session, _)) => {
+                    Request::Session(SessionRequest::Read(session, _))
+                    | Request::Joint(_, JointRequest::Read(session, _)) => {
                         Some(self.reads.take(session, deadline).await?)
                     }
                     _ => None,

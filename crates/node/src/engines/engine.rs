@@ -11,9 +11,7 @@ use tensorkeel_core::engine::{
     DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Part, Payload, PinId, Request, Response, Span,
     View,
 };
-use tensorkeel_core::{
-    BlockInfo, ChunkId, Error, KeyHash, Namespace, Result, SessionId, Version, split_into_chunks,
-};
+use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
@@ -86,6 +84,7 @@ pub(crate) struct WeakView {
 struct Pin {
     chunks: Rc<Vec<Chunk>>,
     guard: Rc<dyn Any>,
+    tied: Option<Rc<dyn Any>>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
     /// What follows, if this is the last view so far of a stream.
@@ -153,7 +152,14 @@ impl Engine {
         self.pins.update(|pins| pins + 1);
         self.grants.borrow_mut().pins.insert(
             id,
-            Pin { chunks, guard: Rc::new(guard), _charge, count: self.pins.clone(), backlog: None },
+            Pin {
+                chunks,
+                guard: Rc::new(guard),
+                tied: None,
+                _charge,
+                count: self.pins.clone(),
+                backlog: None,
+            },
         );
         Ok(id)
     }
@@ -191,17 +197,23 @@ impl Engine {
         blocks
     }
 
-    /// The key and the version of each block of a `view` that has been pinned since this task last waited.
-    pub(crate) fn versions_in(&self, view: &View) -> Vec<(KeyHash, Version)> {
+    /// The version of each block of a `view` that has been pinned since this task last waited.
+    pub(crate) fn versions_in(&self, view: &View) -> Vec<Version> {
         let grants = self.grants.borrow();
         let blocks = grants.pins[&view.pin].chunks.iter().zip(&view.spans).flat_map(|(chunk, span)| {
-            let blocks = span.first as usize..(span.first + span.blocks) as usize;
-            chunk
-                .keys_from(blocks.start)
-                .zip(blocks)
-                .map(|(key, block)| (KeyHash::of(key), chunk.version(block)))
+            (span.first..span.first + span.blocks).map(|block| chunk.version(block as usize))
         });
         blocks.collect()
+    }
+
+    /// Keeps `value` for as long as a pin that was made since this task last waited. Copies of its view do not.
+    pub(crate) fn tie(&self, pin: PinId, value: impl Any) {
+        self.grants.borrow_mut().pins.get_mut(&pin).expect("it was just pinned").tied = Some(Rc::new(value));
+    }
+
+    /// What was given to [`Self::tie`].
+    pub(crate) fn tied<T: Any>(&self, pin: PinId) -> Option<Rc<T>> {
+        self.grants.borrow().pins.get(&pin)?.tied.clone()?.downcast().ok()
     }
 
     pub(crate) fn viewer(&self) -> Viewer {

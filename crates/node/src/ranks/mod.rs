@@ -3,20 +3,22 @@
 //! It guarantees that a block is stored only with the parts of all ranks, sent under one handle with the same keys, and
 //! that all of those ranks get the same answer. A call that the other ranks do not join by its deadline writes nothing.
 
+mod agreement;
+mod bindings;
 mod fallbacks;
 mod opens;
 mod rosters;
 mod searches;
-mod sightings;
 mod writes;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::Result;
-use tensorkeel_core::engine::{JointRequest, KeyRequest, Part, Request, Response};
+use tensorkeel_core::engine::{JointRequest, KeyRequest, Part, Request, Response, SessionRequest};
 use tokio::time::Instant;
 
+use self::agreement::Agreement;
 use self::fallbacks::Fallbacks;
 use self::opens::Opens;
 use self::rosters::Rosters;
@@ -30,6 +32,7 @@ use crate::sessions::Sessions;
 const MAX_LAG: Duration = Duration::from_secs(15);
 
 pub(crate) struct Ranks {
+    agreement: Rc<Agreement>,
     fallbacks: Rc<Fallbacks>,
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
@@ -39,14 +42,15 @@ pub(crate) struct Ranks {
 
 impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>, directory: Rc<Directory>) -> Self {
-        let fallbacks = Fallbacks::new(directory);
+        let (agreement, fallbacks) = (Agreement::new(), Fallbacks::new(directory));
         let (opens, rosters) = (Opens::new(sessions), Rc::<Rosters>::default());
         Self {
             writes: Writes::new(opens.clone(), rosters.clone(), fallbacks.clone()),
             fallbacks,
             opens,
             rosters,
-            searches: Searches::default(),
+            searches: Searches::new(agreement.clone()),
+            agreement,
         }
     }
 
@@ -70,15 +74,17 @@ impl Ranks {
                 self.opens.open(part, opening, deadline, open).await
             }
             JointRequest::Search(search) => self.searches.search(engine, part, search, deadline, serve).await,
-            JointRequest::Next(namespace, pin) => {
-                let batch = serve(Request::Keys(KeyRequest::Next(pin)), deadline).await?;
-                Ok(self.searches.agree_on_batch(engine, &namespace, part, batch))
+            JointRequest::Next(_, pin) => {
+                Agreement::next(engine, pin, serve(Request::Keys(KeyRequest::Next(pin)), deadline)).await
+            }
+            JointRequest::Read(session, limit) => {
+                let read = Request::Session(SessionRequest::Read(session.clone(), limit));
+                Ok(self.agreement.read(engine, part, &session, serve(read, deadline).await?))
             }
             JointRequest::GivesUp(session) => Ok(Response::IsDown(self.fallbacks.gives_up(session, part))),
             JointRequest::Write(write) => {
-                let namespace = write.destination().namespace().clone();
                 let store = async |request, deadline| {
-                    self.searches.note_write(&namespace, part, &request);
+                    self.agreement.note_write(part, &request);
                     serve(request, deadline).await
                 };
                 self.writes.write(engine, part, write, deadline, store).await

@@ -100,6 +100,121 @@ fn a_late_rank_misses_once_if_the_first_ranks_version_is_gone() {
     });
 }
 
+/// The length of the parts that a rank finds, which tells their versions apart.
+async fn found_by(cache: &Cache) -> Result<Option<usize>> {
+    Ok(cache.resolve(keys(0..8)).await?.get(0).map(|block| block.data().len()))
+}
+
+async fn store(engine: &[Cache], name: &str, blocks: u64, len: usize) -> Result<()> {
+    all_stored(append(&open(engine, name).await?, 0..blocks, len).await)
+}
+
+#[test]
+fn an_early_miss_and_a_save_mix_no_versions() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let others = named("others", 0).await?;
+        for is_freed in [false, true] {
+            let ranks = named(&format!("engine-{is_freed}"), 0).await?;
+            ensure!(found_by(&ranks[0]).await?.is_none());
+            store(&others, "one", 4, 40).await?;
+            for cache in ranks.iter().rev() {
+                ensure!(found_by(cache).await? == Some(40));
+            }
+            store(&ranks, "two", 8, 48).await?;
+            if is_freed {
+                others[0].free("one").await?;
+            }
+            ensure!(found_by(&ranks[1]).await? == (!is_freed).then_some(40));
+            tokio::try_join!(others[0].free("one"), others[0].free("two"))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_joined_search_keeps_a_late_rank_to_the_first_ranks_version() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
+        store(&others, "one", 4, 40).await?;
+        ensure!(found_by(&ranks[0]).await? == Some(40));
+        store(&others, "two", 8, 48).await?;
+        ensure!(try_join_all(ranks.iter().map(found_by)).await? == [Some(40); 4]);
+        Ok(())
+    });
+}
+
+#[test]
+fn no_rank_gets_another_version_than_one_holds() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(1)).await;
+        let ranks = named("engine", 0).await?;
+        store(&ranks, "one", 8, 40).await?;
+        let held = ranks[0].resolve(keys(0..8)).await?;
+        ranks[0].free("one").await?;
+        store(&ranks, "two", 8, 48).await?;
+        for seconds in [0, 0, 60, 0] {
+            ensure!(found_by(&ranks[1]).await?.is_none());
+            sim.rest(seconds).await;
+        }
+        drop(held);
+        ensure!(found_by(&ranks[1]).await? == Some(48));
+        Ok(())
+    });
+}
+
+#[test]
+fn searches_of_one_rank_cost_the_others_one_miss_of_what_they_store_anew() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let ranks = named("engine", 0).await?;
+        store(&ranks, "one", 8, 40).await?;
+        for _ in 0..10 {
+            found_by(&ranks[0]).await?;
+        }
+        ranks[0].free("one").await?;
+        store(&ranks, "two", 8, 48).await?;
+        for (search, cache) in ranks.iter().cycle().take(12).enumerate() {
+            ensure!(found_by(cache).await? == (!(1..4).contains(&search)).then_some(48), "search {search}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn ranks_that_read_a_session_around_a_replacement_mix_no_versions() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
+        store(&others, "one", 4, 40).await?;
+        ensure!(ranks[0].read("one").await?.len() == 4);
+        let handles = open(&others, "one").await?;
+        try_join_all(handles.iter().enumerate().map(|(rank, it)| it.replace_from(2, parts(rank, 2..4, 48))))
+            .await?;
+        for (read, cache) in ranks.iter().cycle().take(8).enumerate().skip(1) {
+            ensure!(cache.read("one").await?.len() == if read < 4 { 2 } else { 4 }, "read {read}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_that_has_fallen_back_keeps_to_the_first_ranks_versions() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let ranks = Vec::from_iter(engine(0).await?.iter().map(|it| it.with_timeout(5 * TIMEOUT)));
+        try_join_all(ranks.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..8, 40)))).await?;
+        store(&ranks, "agent", 8, 48).await?;
+        sim.etcd().pause();
+        sim.partition(&[0], &[1, 2]);
+        let turn = ranks[1].turn("agent").await?;
+        ensure!(turn.fell_back() && found_by(&ranks[0]).await? == Some(40));
+        ensure!(contents(&turn.resolve(&keys(0..8)[..]).await?) == parts(1, 0..8, 40));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_search_does_not_end_at_another_engines_timeout() {
     story(async || {
