@@ -27,6 +27,7 @@ class Client(ClientHandle):
         rank: int = 0,
         ranks: int = 1,
         engine: str = "",
+        replicated: bool = False,
         any_ranks: bool = False,
         tenant: str | None = None,
     ) -> Cache:
@@ -40,9 +41,12 @@ class Client(ClientHandle):
         has. So must engines that share a host and a namespace. Blocks of another number of ranks are missed,
         unless both sides give ``any_ranks``, which is for blocks laid out by KV head.
 
+        Writes raise `Unavailable` while each of an engine's processes has a double under that name. An engine
+        that itself has each rank in several processes says ``replicated``, and draws its name at random.
+
         A ``tenant`` shares no session and no block with another, or with calls that name none.
         """
-        return Cache(self._native.cache(namespace, rank, ranks, engine, any_ranks, tenant))
+        return Cache(self._native.cache(namespace, (rank, ranks), engine, replicated, any_ranks, tenant))
 
     def weights(
         self,

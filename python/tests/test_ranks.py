@@ -5,6 +5,8 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from subprocess import PIPE
 from types import SimpleNamespace
 from typing import TypeVar
 
@@ -22,6 +24,17 @@ import sys, tensorkeel as tk
 socket, namespace, rank, engine, size = sys.argv[1:]
 cache = tk.connect(socket).cache(namespace, rank=int(rank), ranks=2, engine=engine)
 cache.put([b"key"], [rank.encode() * int(size)], timeout=60)
+"""
+ENGINE_OF_ONE_NAME = """
+import sys, tensorkeel as tk
+socket, namespace, *ranks = sys.argv[1:]
+caches = [tk.connect(socket).cache(namespace, rank=int(it), ranks=2, engine="same") for it in ranks]
+print(flush=True)
+for _ in sys.stdin:
+    try:
+        print(len(caches[0].put([b"key"], [b"part"], timeout=60)), flush=True)
+    except tk.Unavailable as error:
+        print(error, flush=True)
 """
 
 
@@ -188,6 +201,27 @@ def test_ranks_in_separate_processes_write_together_only_under_a_name(
 
     assert together(lambda rank: put(rank, "one"), range(2)) == ["", ""]
     assert stored() == [b"0" * size, b"1" * size]
+
+
+@pytest.mark.parametrize("layout", [["01", "10"], ["0", "1", "1", "0"]])
+def test_two_engines_of_one_name_store_nothing_together(
+    shared_cluster: tk.LocalCluster, namespace: str, layout: list[str]
+) -> None:
+    command = [sys.executable, "-c", ENGINE_OF_ONE_NAME, str(shared_cluster.socket(0)), namespace]
+    with ExitStack() as stack:
+        pipes = []
+        for ranks in layout:
+            process = subprocess.Popen([*command, *ranks], stdin=PIPE, stdout=PIPE, text=True)
+            stack.enter_context(process)
+            assert process.stdin
+            assert process.stdout
+            assert process.stdout.readline()
+            pipes.append((process.stdin, process.stdout))
+        for order, _ in pipes[:2]:
+            print(file=order, flush=True)
+        for _, answer in pipes[:2]:
+            assert "under one name" in answer.readline()
+    assert engine(shared_cluster, 0, namespace, 2)[0].prefix_len([b"key"]) == 0
 
 
 @pytest.mark.parametrize(("rank", "ranks"), [(1, 1), (8, 8), (0, 0), (-1, 2), (0, 65), (0, 1 << 40)])

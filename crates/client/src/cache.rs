@@ -1,6 +1,7 @@
 //! A namespace, and what can be done with its sessions by name.
 
 use std::hash::{BuildHasher, RandomState};
+use std::num::NonZeroU32;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -45,14 +46,24 @@ impl Cache {
     }
 
     /// As [`Self::for_rank`]. Its calls are joined only with those of ranks that name the same `engine`.
-    /// No other engine on this host may have that name.
+    /// No other engine on this host may have that name: writes are `Unavailable` while each process has a double.
     pub fn for_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
+        self.for_rank_in(NonZeroU32::new(this_process() as u32 | 1), engine, rank, ranks)
+    }
+
+    /// As [`Self::for_rank_of`], for an engine that has each rank in several processes, of which one writes.
+    /// A second engine of that name cannot be noticed, so draw the name at random.
+    pub fn for_replicated_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
+        self.for_rank_in(None, engine, rank, ranks)
+    }
+
+    fn for_rank_in(&self, process: Option<NonZeroU32>, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
         let engine = match engine {
-            "" => this_process(),
+            "" => EngineId::Process(this_process()),
             name => EngineId::Named(KeyHash::of(name.as_bytes()).to_bits()),
         };
-        let part = Part::new(rank, ranks)?.of_engine(engine);
-        if part != Part::WHOLE && !part.is_named() {
+        let part = Part::new(rank, ranks)?.of_engine(engine).in_process(process);
+        if part != Part::WHOLE && !part.is_named() || part.process().is_some() {
             self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
         }
         Ok(self.with_part(part))
@@ -200,7 +211,7 @@ impl Cache {
 }
 
 /// Processes in separate containers may have one id, and a fork inherits the random keys.
-fn this_process() -> EngineId {
+fn this_process() -> u64 {
     static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    EngineId::Process(KEYS.hash_one(std::process::id()))
+    KEYS.hash_one(std::process::id())
 }

@@ -46,9 +46,9 @@ impl Client {
     fn cache(
         &self,
         namespace: &str,
-        rank: Count,
-        ranks: Count,
+        part: (Count, Count),
         engine: &str,
+        replicated: bool,
         any_ranks: bool,
         tenant: Option<&str>,
     ) -> PyResult<Cache> {
@@ -56,7 +56,11 @@ impl Client {
         if let Some(tenant) = tenant {
             cache = cache.for_tenant(tenant).or_raise()?;
         }
-        let cache = cache.for_rank_of(engine, rank.0, ranks.0).or_raise()?;
+        let (rank, ranks) = part;
+        let cache = match replicated {
+            true => cache.for_replicated_rank_of(engine, rank.0, ranks.0).or_raise()?,
+            false => cache.for_rank_of(engine, rank.0, ranks.0).or_raise()?,
+        };
         Ok(Cache(Local::new(if any_ranks { cache.for_any_ranks() } else { cache })))
     }
 

@@ -55,6 +55,8 @@ class Layer:
         """Whether each write waits for the same write of other workers."""
         # An adapter's namespace names the number of ranks, and routers must see keys as they are.
         self._part: dict[str, Any] = {"rank": rank, "ranks": ranks, "engine": engine, "any_ranks": True}
+        # Workers with the same KV heads have one rank, and the adapters draw their names at random.
+        self._part["replicated"] = True
         self._socket, self._fetch_limit, self._lightly = socket, fetch_limit, lightly
         self._client: tk.Client | None = None
         self._closed = threading.Event()

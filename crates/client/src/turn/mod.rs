@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Attachment, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, Search, SessionRequest,
+    Attachment, Destination, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, Search,
 };
 use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Version};
 use tokio::time::{sleep, timeout_at};
@@ -111,7 +111,7 @@ impl Cache {
 
     /// The question whether to give up a call about `session`. The node answers it alike for all ranks.
     fn gives_up(&self, session: &SessionId) -> Request {
-        JointRequest::GivesUp(session.clone()).by(self.client.part)
+        JointRequest::GivesUp(Destination::Session(session.clone()), session.slot()).by(self.client.part)
     }
 
     /// The outcome of `call`, or `None` if `question` shows that it waits for a shard that is down. It may still take effect then.
@@ -424,13 +424,13 @@ impl Turn {
     /// Only the shard of the first key knows whether that key has a version, so it is `None` while that is down.
     async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Option<Vec<Version>>> {
         let Some((first, _)) = blocks.first() else { return Ok(Some(Vec::new())) };
-        let first = self.cache.client.part.stored_key(first.clone())?;
-        let is_down = SessionRequest::IsDown(KeyId::of(&self.id.namespace, first.as_bytes()).slot());
+        let (part, namespace) = (self.cache.client.part, &self.id.namespace);
+        let slot = KeyId::of(namespace, part.stored_key(first.clone())?.as_bytes()).slot();
+        let last = blocks.last().map(|(key, _)| part.stored_key(key.clone())).transpose()?;
+        let gives_up = JointRequest::GivesUp(Destination::Keys(namespace.clone(), last), slot);
         // The session may be lost with its shard, or may never have had a record. Its next turn wants these all the same.
         let attachment = Attachment { session: self.id.clone(), was_opened: false };
-        self.cache
-            .unless_down(Request::Session(is_down), self.cache.put_with(None, blocks, Some(attachment)))
-            .await
+        self.cache.unless_down(gives_up.by(part), self.cache.put_with(None, blocks, Some(attachment))).await
     }
 }
 

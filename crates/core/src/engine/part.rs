@@ -3,24 +3,29 @@
 //! A block is the parts of all ranks, end to end in their order. The ranks each make the same call with their own
 //! parts, and the node makes one ordinary request of them. A rank takes its part out of each block of an ordinary view.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, PinId, Put, Query, Request, SessionRequest};
-use crate::{BlockInfo, Error, Key, KeyList, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Version};
+use crate::{
+    BlockInfo, Error, Key, KeyId, KeyList, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Slot, Version,
+};
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
 
 /// One rank's share of every block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(u32, u32, EngineId, bool)")]
+#[serde(try_from = "(u32, u32, EngineId, Option<NonZeroU32>, bool)")]
 pub struct Part {
     rank: u32,
     ranks: u32,
     engine: EngineId,
+    /// Stands for the process that has this rank of a named engine, unless several may have it.
+    process: Option<NonZeroU32>,
     /// Its keys are stored with the number of ranks, so that no reader cuts the blocks elsewhere than their writer has.
     tags_keys: bool,
 }
@@ -51,8 +56,8 @@ pub enum JointRequest {
     Enlist(Namespace),
     /// As [`KeyRequest::Next`].
     Next(Namespace, PinId),
-    /// Asks whether the ranks give up the open or append that is under way. Answered as [`SessionRequest::IsDown`] is.
-    GivesUp(SessionId),
+    /// Asks whether the ranks give up the call under way that waits for this slot. Answered as [`SessionRequest::IsDown`] is.
+    GivesUp(Destination, Slot),
     /// As [`SessionRequest::Read`].
     Read(SessionId, Option<FetchLimit>),
 }
@@ -103,7 +108,8 @@ pub enum Destination {
 
 impl Part {
     /// That of an engine with one rank.
-    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: EngineId::Process(0), tags_keys: false };
+    pub const WHOLE: Self =
+        Self { rank: 0, ranks: 1, engine: EngineId::Process(0), process: None, tags_keys: false };
 
     /// Checks that there is such a rank.
     pub fn new(rank: u32, ranks: u32) -> Result<Self> {
@@ -120,6 +126,17 @@ impl Part {
     #[must_use]
     pub fn of_engine(self, engine: EngineId) -> Self {
         if self == Self::WHOLE { self } else { Self { engine, ..self } }
+    }
+
+    /// The same in this `process`, or in any number of them.
+    #[must_use]
+    pub fn in_process(self, process: Option<NonZeroU32>) -> Self {
+        if self.is_named() { Self { process, ..self } } else { self }
+    }
+
+    /// The process that claims to be the only one with this rank of its engine.
+    pub fn process(self) -> Option<NonZeroU32> {
+        self.process
     }
 
     /// Whose rank it is.
@@ -218,11 +235,13 @@ impl Part {
     }
 }
 
-impl TryFrom<(u32, u32, EngineId, bool)> for Part {
+impl TryFrom<(u32, u32, EngineId, Option<NonZeroU32>, bool)> for Part {
     type Error = Error;
 
-    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, EngineId, bool)) -> Result<Self> {
-        Ok(Self { engine, tags_keys, ..Self::new(rank, ranks)? })
+    fn try_from(
+        (rank, ranks, engine, process, tags_keys): (u32, u32, EngineId, Option<NonZeroU32>, bool),
+    ) -> Result<Self> {
+        Ok(Self { engine, process, tags_keys, ..Self::new(rank, ranks)? })
     }
 }
 
@@ -313,7 +332,8 @@ impl JointRequest {
             Self::Write(write) => write.destination().namespace().clone(),
             Self::Search(search) => search.query().namespace.clone(),
             Self::Enlist(namespace) | Self::Next(namespace, _) => namespace.clone(),
-            Self::GivesUp(session) | Self::Read(session, _) => session.namespace.clone(),
+            Self::GivesUp(destination, _) => destination.namespace().clone(),
+            Self::Read(session, _) => session.namespace.clone(),
         }
     }
 
@@ -327,7 +347,7 @@ impl JointRequest {
                 Request::Session(SessionRequest::Read(session, limit))
             }
             (Part::WHOLE, Self::Next(_, pin)) => Request::Keys(KeyRequest::Next(pin)),
-            (Part::WHOLE, Self::GivesUp(session)) => Request::Session(SessionRequest::IsDown(session.slot())),
+            (Part::WHOLE, Self::GivesUp(_, slot)) => Request::Session(SessionRequest::IsDown(slot)),
             (_, request) => Request::Joint(part, request),
         }
     }
@@ -342,6 +362,16 @@ impl JointWrite {
             Self::Put(put) => {
                 Destination::Keys(put.namespace.clone(), put.new.blocks.last().map(|block| block.key.clone()))
             }
+        }
+    }
+
+    /// The slot for whose shard a turn may stop waiting: its session's, or that of the first key that it puts.
+    pub fn awaited_slot(&self) -> Option<Slot> {
+        match self {
+            Self::Put(put) if put.attachment.as_ref().is_some_and(|it| !it.was_opened) => {
+                Some(KeyId::of(&put.namespace, put.new.blocks.first()?.key.as_bytes()).slot())
+            }
+            _ => self.destination().session().map(SessionId::slot),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Decides once, for all ranks, that an open or an append is given up because its session's shard is down.
+//! Decides once, for all ranks, that an open, an append or a turn's put is given up because its shard is down.
 //!
 //! Each rank's turn asks while it waits. Once one has been told so, the call ends in an error that tells all others the
 //! same, even if it has landed by then.
@@ -7,14 +7,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use tensorkeel_core::engine::{Part, RankGroup};
-use tensorkeel_core::{Error, Result, SessionId};
+use tensorkeel_core::engine::{Destination, Part, RankGroup};
+use tensorkeel_core::{Error, Result, Slot};
 
 use crate::directory::Directory;
 
 pub(super) struct Fallbacks {
     directory: Rc<Directory>,
-    under_way: RefCell<HashMap<(SessionId, RankGroup), UnderWay>>,
+    under_way: RefCell<HashMap<(Destination, RankGroup), UnderWay>>,
 }
 
 #[derive(Default)]
@@ -29,10 +29,10 @@ impl Fallbacks {
         Rc::new(Self { directory, under_way: RefCell::default() })
     }
 
-    /// Whether this rank is to stop waiting for its call about `session`.
-    pub(super) fn gives_up(&self, session: SessionId, part: Part) -> bool {
-        let (is_down, mut all) = (self.directory.is_down(session.slot()), self.under_way.borrow_mut());
-        let Some(under_way) = all.get_mut(&(session, part.group())) else { return false };
+    /// Whether this rank is to stop waiting for its call about `subject`, which needs the shard of `slot`.
+    pub(super) fn gives_up(&self, subject: Destination, slot: Slot, part: Part) -> bool {
+        let (is_down, mut all) = (self.directory.is_down(slot), self.under_way.borrow_mut());
+        let Some(under_way) = all.get_mut(&(subject, part.group())) else { return false };
         under_way.verdicts += u64::from(is_down);
         is_down
     }
@@ -40,11 +40,12 @@ impl Fallbacks {
     /// Runs a `call` that is made for all ranks.
     pub(super) async fn watch<T>(
         &self,
-        session: &SessionId,
+        subject: Destination,
+        slot: Slot,
         part: Part,
         call: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let key = (session.clone(), part.group());
+        let key = (subject, part.group());
         let before = {
             let mut all = self.under_way.borrow_mut();
             let under_way = all.entry(key.clone()).or_default();
@@ -60,14 +61,15 @@ impl Fallbacks {
             all.remove(&key);
         }
         match outcome {
-            Err(error) if !error.is_shed() && (is_given_up || self.directory.is_down(session.slot())) => {
+            Err(error) if !error.is_shed() && (is_given_up || self.directory.is_down(slot)) => {
                 match error.with_shard_down() {
                     error if error.is_shard_down() || !is_given_up => Err(error),
                     error => Err(Error::Unavailable(error.to_string()).with_shard_down()),
                 }
             }
             _ if is_given_up => {
-                Err(Error::Unconfirmed(format!("a rank has stopped waiting for {session}")).with_shard_down())
+                Err(Error::Unconfirmed("a rank has stopped waiting for this call's shard".into())
+                    .with_shard_down())
             }
             outcome => outcome,
         }

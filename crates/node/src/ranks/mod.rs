@@ -6,6 +6,7 @@
 mod agreement;
 mod bindings;
 mod fallbacks;
+mod namesakes;
 mod opens;
 mod rosters;
 mod searches;
@@ -15,11 +16,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::Result;
-use tensorkeel_core::engine::{JointRequest, KeyRequest, Part, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{
+    Destination, JointRequest, KeyRequest, Part, Request, Response, SessionRequest,
+};
 use tokio::time::Instant;
 
 use self::agreement::Agreement;
 use self::fallbacks::Fallbacks;
+use self::namesakes::Namesakes;
 use self::opens::Opens;
 use self::rosters::Rosters;
 use self::searches::Searches;
@@ -34,6 +38,7 @@ const MAX_LAG: Duration = Duration::from_secs(15);
 pub(crate) struct Ranks {
     agreement: Rc<Agreement>,
     fallbacks: Rc<Fallbacks>,
+    namesakes: Rc<Namesakes>,
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
     searches: Searches,
@@ -44,9 +49,11 @@ impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>, directory: Rc<Directory>) -> Self {
         let (agreement, fallbacks) = (Agreement::new(), Fallbacks::new(directory));
         let (opens, rosters) = (Opens::new(sessions), Rc::<Rosters>::default());
+        let namesakes = Rc::<Namesakes>::default();
         Self {
-            writes: Writes::new(opens.clone(), rosters.clone(), fallbacks.clone()),
+            writes: Writes::new(opens.clone(), rosters.clone(), namesakes.clone(), fallbacks.clone()),
             fallbacks,
+            namesakes,
             opens,
             rosters,
             searches: Searches::new(agreement.clone()),
@@ -62,14 +69,17 @@ impl Ranks {
         deadline: Instant,
         serve: impl AsyncFn(Request, Instant) -> Result<Response>,
     ) -> Result<Response> {
-        self.rosters.enlist(&request.namespace(), part, engine.presence())?;
+        let namespace = request.namespace();
+        self.rosters.enlist(&namespace, part, engine.presence())?;
+        self.namesakes.enlist(namespace, part, engine.presence());
         match request {
             JointRequest::Enlist(_) => Ok(Response::Done),
             JointRequest::Open(opening) => {
                 let session = opening.session();
                 let open = async |request| {
                     self.writes.supersede(session.clone(), part);
-                    self.fallbacks.watch(&session, part, serve(request, deadline)).await
+                    let subject = Destination::Session(session.clone());
+                    self.fallbacks.watch(subject, session.slot(), part, serve(request, deadline)).await
                 };
                 self.opens.open(part, opening, deadline, open).await
             }
@@ -81,7 +91,9 @@ impl Ranks {
                 let read = Request::Session(SessionRequest::Read(session.clone(), limit));
                 Ok(self.agreement.read(engine, part, &session, serve(read, deadline).await?))
             }
-            JointRequest::GivesUp(session) => Ok(Response::IsDown(self.fallbacks.gives_up(session, part))),
+            JointRequest::GivesUp(subject, slot) => {
+                Ok(Response::IsDown(self.fallbacks.gives_up(subject, slot, part)))
+            }
             JointRequest::Write(write) => {
                 let store = async |request, deadline| {
                     self.agreement.note_write(part, &request);

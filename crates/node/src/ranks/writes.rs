@@ -10,7 +10,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use tensorkeel_core::engine::{
-    Append, Destination, EngineId, JointWrite, NewBlocks, Part, Payload, Put, RankGroup, Request, Response,
+    Append, Destination, JointWrite, NewBlocks, Part, Payload, Put, RankGroup, Request, Response,
 };
 use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::ranks::{Barrier, check_agreement, check_engine};
@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::fallbacks::Fallbacks;
+use super::namesakes::Namesakes;
 use super::opens::Opens;
 use super::rosters::Rosters;
 use crate::engines::{Engine, FateReport, Presence, Reservation, Share, SharedDraft};
@@ -26,6 +27,7 @@ use crate::session_lock::{SessionLock, SessionLocks};
 pub(super) struct Writes {
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
+    namesakes: Rc<Namesakes>,
     fallbacks: Rc<Fallbacks>,
     barriers: RefCell<HashMap<Subject, Barrier<Waiting>>>,
     /// Keeps an append from passing an earlier one that is still being put together.
@@ -48,7 +50,7 @@ struct Call {
     report: Option<Rc<FateReport>>,
     deadline: Instant,
     connection: Presence,
-    engine: EngineId,
+    part: Part,
 }
 
 struct Waiting {
@@ -73,9 +75,14 @@ enum Outcome {
 }
 
 impl Writes {
-    pub(super) fn new(opens: Rc<Opens>, rosters: Rc<Rosters>, fallbacks: Rc<Fallbacks>) -> Self {
+    pub(super) fn new(
+        opens: Rc<Opens>,
+        rosters: Rc<Rosters>,
+        namesakes: Rc<Namesakes>,
+        fallbacks: Rc<Fallbacks>,
+    ) -> Self {
         let (barriers, order, last_call) = Default::default();
-        Self { opens, rosters, fallbacks, barriers, order, last_call }
+        Self { opens, rosters, namesakes, fallbacks, barriers, order, last_call }
     }
 
     pub(super) async fn write(
@@ -91,15 +98,14 @@ impl Writes {
             JointWrite::Append(append) => append.wants_report.then(|| engine.report_fate(append.call)),
             _ => None,
         };
-        let call =
-            Call { write, share, report, deadline, connection: engine.presence(), engine: part.engine() };
+        let call = Call { write, share, report, deadline, connection: engine.presence(), part };
         let outcome = match self.wait(part, call).await {
             Woken::With(outcome) => outcome,
             Woken::ToLead(calls, others, place) => {
-                let destination = calls[0].write.destination();
+                let (destination, slot) = (calls[0].write.destination(), calls[0].write.awaited_slot());
                 let step = self.lead(engine, part, calls, place, serve);
-                let outcome = match destination.session() {
-                    Some(session) => self.fallbacks.watch(session, part, step).await,
+                let outcome = match slot {
+                    Some(slot) => self.fallbacks.watch(destination, slot, part, step).await,
                     None => step.await,
                 };
                 // The step is taken with this rank's views and drafts, which end with its connection.
@@ -210,12 +216,17 @@ impl Writes {
         let (mut write, destination) = (calls[0].write.clone(), calls[0].write.destination());
         let mut others = calls.iter().enumerate().skip(1);
         let mut agreement = others.try_for_each(|(rank, call)| {
-            check_engine(calls[0].engine, call.engine, rank)?;
+            check_engine(part.engine(), call.part.engine(), rank)?;
             check_agreement(&write, &call.write, rank)
         });
         if agreement.is_ok() {
-            let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
-            agreement = self.rosters.check(destination.namespace(), part, &writers).await;
+            agreement = if part.is_named() {
+                let writers = Vec::from_iter(calls.iter().map(|call| call.part));
+                self.namesakes.check(destination.namespace(), &writers).await
+            } else {
+                let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
+                self.rosters.check(destination.namespace(), part, &writers).await
+            };
         }
         agreement.inspect_err(|_| {
             destination.session().into_iter().for_each(|session| self.opens.forget(session, part));

@@ -329,6 +329,31 @@ fn ranks_fall_back_together() {
 }
 
 #[test]
+fn ranks_that_have_fallen_back_get_one_answer_to_a_put() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let engine = Vec::from_iter(engine(0).await?.iter().map(|it| it.with_timeout(10 * TIMEOUT)));
+        sim.etcd().pause();
+        sim.partition(&[0], &[1, 2]);
+        let turns = try_join_all(engine.iter().map(|it| it.turn("agent"))).await?;
+        for len in SIZES {
+            ensure!(timeout(2 * TIMEOUT, append_all(&turns, 0, len)).await??.iter().all(Vec::is_empty));
+        }
+        let append = |rank: usize| turns[rank].append(0, parts(rank, 1..2, 40));
+        let others = async {
+            sim.rest(2).await;
+            sim.heal();
+            sim.etcd().resume();
+            sim.rest(5).await;
+            try_join_all((1..4).map(append)).await
+        };
+        let (first, others) = tokio::try_join!(append(0), others)?;
+        ensure!(first.len() == 1 && others.iter().all(|it| *it == first), "{first:?} {others:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn the_first_ranks_death_amid_an_append_is_no_fault_of_the_others_arguments() {
     /// The second append names a view, and waits in the node behind the first.
     async fn append_twice(rank: usize) -> Result<Vec<Version>, Error> {
