@@ -28,7 +28,13 @@ class Client:
     @property
     def node(self) -> str: ...
     def cache(
-        self, namespace: str, part: tuple[int, int], engine: str, replicated: bool, any_ranks: bool, tenant: str | None
+        self,
+        namespace: str,
+        part: tuple[int, int],
+        engine: str,
+        replicated: bool,
+        any_ranks: bool,
+        tenant: str | None,
     ) -> Cache: ...
     def arena(self, timeout: float | None) -> Call[Arena]: ...
     def status(self, timeout: float | None) -> Call[dict[str, Any]]: ...

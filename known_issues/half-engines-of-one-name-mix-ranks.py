@@ -1,8 +1,8 @@
-"""Two engines on a host that are given one `engine=` name store a block that neither wrote.
+"""Two engines with one `engine=` name store a block that neither wrote, until their other ranks connect.
 
-Each process has both of its ranks. Rank 0 of one and rank 1 of the other put the same key.
+Only rank 0 of one and rank 1 of the other have connected, and they put the same key.
 
-Cause: the name is all by which a node tells engines apart. In the control the names differ.
+Cause: the node sees exactly what it would of one engine. In the control the names differ.
 """
 
 # Seconds: 5
@@ -23,10 +23,10 @@ from scene import (
 
 def engine(socket, number, both):
     name = f"engine-{number}" if IS_CONTROL else "engine"
-    ranks = [tk.connect(socket).cache(NAMESPACE, rank=it, ranks=2, engine=name) for it in (0, 1)]
+    cache = tk.connect(socket).cache(NAMESPACE, rank=number, ranks=2, engine=name)
     both.wait(60)
     with contextlib.suppress(tk.Error, ValueError):
-        ranks[number].put([b"key"], [f"of engine {number}".encode()], timeout=5)
+        cache.put([b"key"], [f"of engine {number}".encode()], timeout=5)
 
 
 def main():

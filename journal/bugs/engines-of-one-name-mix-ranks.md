@@ -1,0 +1,15 @@
+# Two engines of one name stored a block that neither wrote
+
+**How it showed.** Rank 0 of one engine and rank 1 of another put the same key.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** The name was all by which a node told engines apart.
+
+**Fix.** Each rank tells the node its process when it makes its cache. `ranks::namesakes` refuses a write across processes while each of them has a double.
+
+**Test.** `test_two_engines_of_one_name_store_nothing_together` in `python/tests/test_ranks.py`.
+
+**Cost.** One message for each cache. An engine that has each rank in several processes must say `replicated`, as the adapters do.
+
+**Left.** Halves of two engines look like one engine, and two in one process like one that has connected twice: `half-engines-of-one-name-mix-ranks`. After a restart, the node knows only the ranks that have called since.
