@@ -13,6 +13,8 @@ class Launches(TorchDispatchMode):
     A copy is also cut where a part ends, which depends on where the kernel has mapped the arena.
     """
 
+    __module__ = "tensorkeel"  # Under a stranger's mode, a transformers model shares nothing.
+
     def __init__(self):
         super().__init__()
         self.counts = Counter()

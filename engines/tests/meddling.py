@@ -13,6 +13,17 @@ class Meddler:
     def negate_an_epsilon(self):
         self.get_model().model.layers[0].input_layernorm.variance_epsilon *= -1
 
+    def negate_a_kernels_scale(self):
+        self.get_model().model.layers[0].self_attn.attn.impl.scale *= -1
+
+    def patch_or_restore_a_class(self):
+        kind = type(self.get_model().model.layers[0].mlp)
+        if forward := vars(self).pop("forward", None):
+            kind.forward = forward
+        else:
+            self.forward = kind.forward
+            kind.forward = lambda *given: -self.forward(*given)
+
     def add_or_remove_a_hook(self):
         if hook := vars(self).pop("hook", None):
             return hook.remove()

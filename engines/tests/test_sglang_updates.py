@@ -146,6 +146,9 @@ def test_an_engine_serves_and_shares_on_after_a_switch_that_cannot_be_made(site)
         site.client.delete_version("failing", version)
     with pytest.raises(HTTPError):
         switch(site.updated, following)
+    with pytest.raises(HTTPError) as refusal:
+        switch(site.updated, partial)
+    assert "no way back" in refusal.value.read().decode()
     assert site.updated.generate(tokens := prompt(None))[0] == site.fresh.generate(tokens)[0]
 
 

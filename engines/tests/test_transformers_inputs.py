@@ -1,5 +1,6 @@
 """A block is shared only if the model computed it from the tokens that its key covers, and nothing else."""
 
+import inspect
 from contextlib import closing, contextmanager
 from copy import deepcopy
 from functools import partial, wraps
@@ -18,6 +19,7 @@ from transformers import (
     AutoModelForCausalLM,
     AutoModelForImageTextToText,
     LlamaConfig,
+    PreTrainedModel,
     Qwen2VLConfig,
     Qwen2VLForConditionalGeneration,
     SmolVLMConfig,
@@ -553,6 +555,24 @@ def with_a_patched_function(model):
     return patch.object(modeling_llama, "rotate_half", lambda states: states)
 
 
+def with_another_function_of_torch(model):
+    return patch("torch.nn.functional.silu", torch.tanh)
+
+
+def with_a_patched_method_of_tensors(model):
+    return patch.object(torch.Tensor, "cos", lambda tensor: torch.cos(2 * tensor))
+
+
+class Negating(torch.overrides.TorchFunctionMode):
+    def __torch_function__(self, function, types, arguments=(), options=None):
+        result = function(*arguments, **options or {})
+        return -result if function is torch.nn.functional.silu else result
+
+
+def in_a_mode(model):
+    return Negating()
+
+
 def with_another_scale(model):
     return patch.object(model.model.layers[0].self_attn, "scaling", 1.0)
 
@@ -566,6 +586,7 @@ def with_another_layer(model):
     [
         *(trained, with_one_row_written, steered, steered_from_outside, with_another_forward),
         *(with_a_patched_class, with_a_patched_function, with_another_scale, with_another_layer),
+        *(with_another_function_of_torch, with_a_patched_method_of_tensors, in_a_mode),
     ],
 )
 def test_a_model_shares_only_while_it_is_as_its_namespace_says(hosts, changed, caplog):
@@ -585,6 +606,22 @@ def test_a_model_shares_only_while_it_is_as_its_namespace_says(hosts, changed, c
         assert take_turn(there, tokens)[1] == 0
         with pytest.raises(ValueError, match="tensorkeel cannot use a restored cache"):
             generate(model, tokens, restored.cache)
+
+
+def test_a_patch_of_what_the_model_does_not_call_ends_no_sharing(hosts):
+    with patch("torch.load", lambda *_: None), patch("torch.nn.functional.conv3d", torch.tanh):
+        assert [take_turn(it, prompt("uncalled", 100))[1] for it in hosts(small("llama"))] == [0, 96]
+
+
+def test_the_step_that_our_loader_wraps_takes_its_arguments_by_keyword_as_load_adapter_gives_them():
+    ours = PreTrainedModel._load_pretrained_model
+
+    def by_keyword(*arguments, **options):
+        return ours(**inspect.signature(ours.__wrapped__).bind(*arguments, **options).arguments)
+
+    expected = AutoModelForCausalLM.from_pretrained(TINY)
+    with patch.object(PreTrainedModel, "_load_pretrained_model", staticmethod(by_keyword)):
+        assert AutoModelForCausalLM.from_pretrained(TINY).lm_head.weight.equal(expected.lm_head.weight)
 
 
 class Shift(torch.nn.Module):

@@ -59,7 +59,15 @@ def test_engines_share_again_after_each_step_and_answer_as_a_fresh_one_does(site
 
 
 @pytest.mark.parametrize(
-    "method", ["negate_a_norm", "negate_the_rotary_table", "negate_an_epsilon", "add_or_remove_a_hook"]
+    "method",
+    [
+        "negate_a_norm",
+        "negate_the_rotary_table",
+        "negate_an_epsilon",
+        "add_or_remove_a_hook",
+        "negate_a_kernels_scale",
+        "patch_or_restore_a_class",
+    ],
 )
 def test_a_change_that_bypasses_vllm_ends_the_sharing_until_it_is_undone(site, method):
     site.first.switch_to(site.steps[-1])

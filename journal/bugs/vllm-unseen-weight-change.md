@@ -12,4 +12,4 @@
 
 **Cost.** An idle server's request waits for one look. A busy server spends about 2% of its time on them. An engine in its caller's process looks before every step. None of this was measured on a GPU.
 
-**Left.** A thread or another process that writes while a server steps is seen late. Parameters, buffers, hooks and the layers' own floats are watched. A patched class or a kernel's own state is not: `known_issues/vllm-misses-some-changes-of-a-model.py`.
+**Left.** A thread or another process that writes while a server steps is seen late: `known_issues/vllm-misses-a-write-between-looks.py`. For patched classes and kernels, see [patched-code-goes-on-sharing](patched-code-goes-on-sharing.md).

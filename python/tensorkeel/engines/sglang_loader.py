@@ -18,8 +18,38 @@ from tensorkeel.engines.provenance import noting
 from tensorkeel.engines.tensors import private_tensors
 
 Tensors = Iterator[tuple[str, torch.Tensor]]
+_Shapes = set[tuple[str, torch.Size]]
 
+_OPTIONAL = ("lm_head.weight", "inv_freq")
 _STACKING = [("MergeModulelist", 0), ("Concatenate", 1)]
+
+
+class _WayBack:
+    """A gap in a version shows only once the model is half written. SGLang then loads the former again."""
+
+    def __init__(self) -> None:
+        self._served: tuple[str, _Shapes] | None = None
+        self._read: tuple[str, _Shapes] | None = None
+
+    def check(self, folder: str, tensors: Tensors) -> None:
+        """Refuses tensors that may have a gap, if the served version can no longer be loaded."""
+        shapes = {(name, tensor.shape) for name, tensor in tensors if not name.endswith(_OPTIONAL)}
+        if self._served and self._served[0] != folder and (lacking := self._served[1] - shapes):
+            try:
+                open_weights(tk.connect(lightly=True), self._served[0]).release()
+            except (tk.Error, ValueError) as error:
+                raise ValueError(
+                    f"tensorkeel cannot load {folder}: it lacks the served version's {min(lacking)[0]}, "
+                    f"and there would be no way back ({error}). Restart the engine with it"
+                ) from None
+        self._read = folder, shapes
+
+    def settle(self, is_loaded: bool) -> None:
+        """After each load of the model, from whatever source."""
+        self._served, self._read = self._read if is_loaded else self._served, None
+
+
+way_back = _WayBack()
 
 
 def weights_of(loader: Any, source: Any) -> Tensors:
@@ -28,7 +58,10 @@ def weights_of(loader: Any, source: Any) -> Tensors:
     All that needs the node is done before it returns. After a later failure SGLang takes its model for half
     written, and ends unless it can load the earlier version again.
     """
-    tensors = noting(source.model_or_path, _emptying(_tensors(loader, source)))
+    read = _tensors(loader, source)
+    if source.model_config and not source.model_config.is_draft_model:
+        way_back.check(source.model_or_path, unstacked(iter(read), source.model_config))
+    tensors = noting(source.model_or_path, _emptying(read))
     if (draft := loader.load_config.draft_model_idx) is None:
         return ((source.prefix + name, tensor) for name, tensor in tensors)
     return cast(Tensors, loader._filter_mtp_weights(tensors, source.prefix, draft))

@@ -168,8 +168,17 @@ def _loading(config: Any) -> Iterator[None]:
 
 
 def _around_load(load: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
-    with _loading(options.get("model_config")):
-        return load(*arguments, **options)
+    with _loading(config := options.get("model_config")):
+        model = load(*arguments, **options)
+    _settle(config, True)
+    return model
+
+
+def _settle(config: Any, is_loaded: bool) -> None:
+    from tensorkeel.engines.sglang_loader import way_back
+
+    if config and not config.is_draft_model:
+        way_back.settle(is_loaded)
 
 
 def _around_filling(load: Callable[..., Any], model: Any, *arguments: Any, **options: Any) -> Any:
@@ -205,6 +214,7 @@ def _before_update(_: Any, source: str) -> None:
 def _around_reload(reload: Callable[..., Any], updater: Any, *arguments: Any, **options: Any) -> Any:
     with _loading(updater.model_config):
         answer = reload(updater, *arguments, **options)
+    _settle(updater.model_config, answer[0])
     if answer[0] and process.updates:
         process.updates.note_loaded(updater.get_model())
     return answer

@@ -99,11 +99,13 @@ def _install() -> None:
     read = transformers.PreTrainedModel._load_pretrained_model
 
     @wraps(read)
-    def read_from_node(model: Any, state: Any, files: Any, *arguments: Any, **options: Any) -> Any:
-        if (this := _under_way.get()) is None or state is not None:
-            return read(model, state, files, *arguments, **options)
+    def read_from_node(
+        model: Any, state_dict: Any, checkpoint_files: Any, *arguments: Any, **options: Any
+    ) -> Any:
+        if (this := _under_way.get()) is None or state_dict is not None:
+            return read(model, state_dict, checkpoint_files, *arguments, **options)
         # Without the files, since offloading to disk would go on reading them.
-        report, offloaded = read(model, this.tensors_of(files), None, *arguments, **options)
+        report, offloaded = read(model, this.tensors_of(checkpoint_files), None, *arguments, **options)
         this.reports.append(report)
         # transformers says where tied parameters are on disk only if it has the files.
         for name, source in model.all_tied_weights_keys.items():

@@ -6,6 +6,7 @@ from typing import Any
 import torch
 
 from tensorkeel.engines.fingerprints import Watch, digest_of
+from tensorkeel.engines.patches import Patches
 
 WRITTEN_BY_STEPS = frozenset(
     {"topk_indices_buffer", "topk_completion_counter"}
@@ -13,6 +14,9 @@ WRITTEN_BY_STEPS = frozenset(
     | {"pe", "pos_embed", "temporal_pos_embed", "freqs_cis", "freqs_cache"}
 )
 """The names of such buffers."""
+# Where a layer, or one of these, keeps the object that computes for it.
+_KERNELS = ("impl", "quant_method", "scheme", "kernel", "router")
+_SHAPING = ("sliding_window", "top_k", "renormalize", "is_neox_style")
 
 
 class Changes:
@@ -23,14 +27,20 @@ class Changes:
         # A balancer moves the experts among the ranks at any step.
         self._watch = Watch(_State(worker, has_experts=not worker.vllm_config.parallel_config.enable_eplb))
         self._digest = digest_of(self._state)
-        self._code, self._numbers = _code_of(worker.get_model()), _numbers_of(worker.get_model())
+        self._patches = Patches()
+        self._code, self._numbers = self._makeup()
 
     def digest(self, *, thorough: bool = False, afresh: bool = False) -> str | None:
         """Of its tensors. `None` if they cannot be read, or it has changed in a way that none can name."""
         if self._watch.has_changed(thorough=thorough) or afresh:
             self._digest = digest_of(self._state)
+        code, numbers = self._makeup()
+        return self._digest if self._code == code and self._numbers <= numbers else None
+
+    def _makeup(self) -> tuple[list[object], set[tuple[str, str, str]]]:
         model = self._worker.get_model()
-        return self._digest if self._code == _code_of(model) and self._numbers <= _numbers_of(model) else None
+        parts = dict(part for layer in model.named_modules() for part in _with_kernels(*layer))
+        return [_code_of(model), self._patches.of(set(map(type, parts.values())))], _numbers_of(parts)
 
 
 class _State(torch.nn.Module):
@@ -64,11 +74,18 @@ def _code_of(model: Any) -> list[object]:
     ]
 
 
-def _numbers_of(model: Any) -> set[tuple[str, str, str]]:
-    """Such as scales. The private ones follow from tensors."""
+def _with_kernels(path: str, part: object) -> Iterator[tuple[str, object]]:
+    yield path, part
+    for name in _KERNELS:
+        if hasattr(kernel := vars(part).get(name), "__dict__") and f":{name}" not in path:
+            yield from _with_kernels(f"{path}:{name}", kernel)
+
+
+def _numbers_of(parts: dict[str, object]) -> set[tuple[str, str, str]]:
+    """Such as scales. The private ones follow from tensors, and steps count in some integers."""
     return {
-        (path, name, value.hex())
-        for path, layer in model.named_modules()
-        for name, value in vars(layer).items()
-        if isinstance(value, float) and not name.startswith("_")
+        (path, name, repr(value))
+        for path, part in parts.items()
+        for name, value in vars(part).items()
+        if (isinstance(value, float) and not name.startswith("_")) or name in _SHAPING
     }

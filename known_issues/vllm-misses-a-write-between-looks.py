@@ -1,8 +1,7 @@
-"""A worker extension changes a scale inside vLLM's kernels. An untouched engine then gives wrong tokens.
+"""A weight is written after one of vLLM's looks, and put back before the next. Others then give wrong tokens.
 
-A model's tensors, hooks and layers are watched. Other objects and patched classes are not. And a busy server
-looks only now and then, so it shares for up to two seconds after a thread or another process has written to a
-tensor, and for longer if that changed only a few numbers within a row.
+A model is looked at between steps, and on a busy server up to two seconds apart. What it computes after an
+unannounced write and before the next look is shared. The extension here stands for a thread with that timing.
 """
 
 # Seconds: 90
@@ -19,19 +18,29 @@ from support import cluster_of, prompt
 
 
 class Extension:
-    def sharpen_the_attention(self):
-        for layer in self.get_model().model.layers:
-            layer.self_attn.attn.impl.scale *= 4
+    def write_during_steps(self):
+        step, weight = (
+            self.model_runner.execute_model,
+            self.get_model().model.layers[0].input_layernorm.weight,
+        )
+
+        def disturbed(*arguments, **options):
+            weight.data.neg_()
+            outcome = step(*arguments, **options)
+            weight.data.neg_()
+            return outcome
+
+        self.model_runner.execute_model = disturbed
 
 
 def main():
-    own, tokens = Path(__file__).resolve(), prompt("sharpened")
+    own, tokens = Path(__file__).resolve(), prompt("disturbed")
     flags = ["--worker-extension-cls", f"{own.stem}.Extension", *connector()]
     variables = {"PYTHONPATH": f"{os.environ['PYTHONPATH']}:{own.parent}"}
     with cluster_of(2) as cluster:
         engines = (Vllm(TINY, cluster.socket(host), flags, environment=variables) for host in (0, 1))
         with running(*engines) as (changed, untouched):
-            changed.open("/collective_rpc", {"method": "sharpen_the_attention"}).close()
+            changed.open("/collective_rpc", {"method": "write_during_steps"}).close()
             changed.generate(tokens)
             changed.forget()
             right, answer = untouched.generate(tokens, cache_salt="cold"), untouched.generate(tokens)
