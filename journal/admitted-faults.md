@@ -20,7 +20,7 @@ Each is described as it was then, and some rows overlap.
 | lifetime-frees-session-in-use | A session with a lifetime is freed while an engine uses it, if its home, or a former home with a view, is cut off for longer than that lifetime | open | `lifetime-frees-session-in-use` |
 | concurrent-revocations-lose-one | Where the authority's directory cannot be locked, as on some network file systems, concurrent `certs --revoke` commands all succeed without a warning and leave some of the certificates off the list | open | `concurrent-revocations-lose-one` |
 | engines-of-one-name-mix-ranks | Two engines on a host that are given one `engine=` name, or two unnamed ones in one process with complementary ranks, can store a block that neither wrote | open | [Fixed](bugs/engines-of-one-name-mix-ranks.md) once both have connected all ranks. The rest is `half-engines-of-one-name-mix-ranks` |
-| local-hit-serves-rot | A block that rots in memory is served to local engines unless they pass `verify`, until the scrubber finds it within hours, although we promise a matching checksum for every resolve | open | `local-hit-serves-rot` |
+| local-hit-serves-rot | A block that rots in memory is served to local engines unless they pass `verify`, until the scrubber finds it within hours, although we promise a matching checksum for every resolve | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
 | engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | `engine-can-rewrite-others-blocks` |
 | refused-peer-seems-dead | A host whose connections a firewall resets, and which the few hosts that are asked to relay cannot reach, seems dead, which costs misses or a takeover | open | `refused-peer-seems-dead` |
 | full-drives-keep-stripes-wide | With one of four hosts out and drives over half full, which is their steady state, losing another host loses cached sessions | open | `full-drives-keep-stripes-wide` |
@@ -171,7 +171,7 @@ Each is described as it was then, and some rows overlap.
 |---|---|---|---|
 | lmcache-names-only-known-settings | Engines that differ in a setting which the plugin does not name share pages, unless the user gives them different `weights` | fixed | "Have vLLM share only what it is shown to hold" |
 | never-run-on-a-gpu | No adapter has run on a GPU, and vLLM's pipeline, context and data parallelism and SGLang's pool for Mamba are accepted untested (a risk) | not yet tried |  |
-| local-hits-are-unchecked | A block that rots in memory is served as right, for up to hours, unless the caller passes `verify=True` | open | `local-hit-serves-rot` |
+| local-hits-are-unchecked | A block that rots in memory is served as right, for up to hours, unless the caller passes `verify=True` | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
 | tenant-is-only-a-label | Any client that sets `cache_salt` can name any tenant, and any engine can read or spoil all of its node's memory | no bug | An assumption. Spoiling blocks is open, as `engine-can-rewrite-others-blocks` |
 | mistyped-salt-escapes-erasure | A salt such as `acme` or `Tenant:acme` names no tenant, so its blocks escape erasure, quotas and retention | fixed | "Keep a mistyped salt, and SGLang's evictions, from storing what no erasure reaches" |
 | erasure-is-incomplete | After an erasure, unreachable nodes still serve the tenant to their engines, and engines' own caches and views keep its blocks | open | `cut-off-node-serves-dropped-blocks`, with `--erase`. Engines' own caches are not tried |

@@ -1,6 +1,7 @@
-"""One engine changes a block of another engine's tenant, and that engine is served the change.
+"""One engine changes a block of another engine's tenant, and that engine's view of it changes.
 
-Cause: each engine is given a writable descriptor of the whole arena, and local hits are not hashed.
+Cause: each engine is given a writable descriptor of the whole arena, and a block is hashed only
+when it is resolved.
 
 The control leaves the write out.
 """
@@ -38,12 +39,13 @@ def main():
     with local_cluster(1, "4MiB") as cluster:
         session, sound = cluster.connect(0).cache(NAMESPACE, tenant="acme").open("chat"), os.urandom(4 * KIB)
         session.append([b"key"], [sound])
+        view = session.resolve()
         other = multiprocessing.get_context("spawn").Process(target=rewrite, args=(cluster.socket(0), sound))
         other.start()
         other.join()
         require(other.exitcode == 0, "the other engine failed")
-        is_wrong = any(block.data != sound for block in session.resolve())
-    print("the resolve gave the other engine's bytes" if is_wrong else "the resolve gave no wrong byte")
+        is_wrong = any(block.data != sound for block in view)
+    print("the view has the other engine's bytes" if is_wrong else "the view has no wrong byte")
     return int(is_wrong)
 
 

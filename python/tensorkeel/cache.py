@@ -27,9 +27,7 @@ class Cache(CacheHandle):
         """Creates the session, or brings it to this host. Earlier handles, on any host, are superseded."""
         return Session(self._native.open(name, timeout).wait())
 
-    # `verify` finds rotten local blocks, and is off because it reads every byte. Use it where memory is in
-    # doubt. Only its cost was measured: see `Session.resolve` and journal/engine-client.md.
-    def read(self, name: str, *, verify: bool = False, timeout: float | None = None) -> Blocks:
+    def read(self, name: str, *, verify: bool | None = None, timeout: float | None = None) -> Blocks:
         """As `Session.resolve`, from any host and without moving the session. `Miss` if there is none."""
         return Blocks(self._native.read(name, verify, timeout).wait())
 
@@ -113,9 +111,7 @@ class Cache(CacheHandle):
         keys: Iterable[bytes],
         versions: Iterable[bytes] | None = None,
         *,
-        # `verify` finds rotten local blocks, and is off because it reads every byte. Use it where memory is
-        # in doubt. Only its cost was measured: see `Session.resolve` and journal/engine-client.md.
-        verify: bool = False,
+        verify: bool | None = None,
         timeout: float | None = None,
     ) -> Blocks:
         """The longest prefix of ``keys`` that can be had from any host, pinned in local memory.

@@ -47,17 +47,16 @@ class Session(SessionHandle):
         # again for the rest. Use it for long fetches, or use a stream. Its gain was not measured; that of
         # streams, 7 to 14 ms, was within the noise (journal/streaming.md).
         at_least: int | None = None,
-        # This finds a local block that has rotted or been overwritten. Off because it reads every byte: a
-        # resolve of 667 blocks of 2 MiB took 25 ms on eight threads instead of 147 µs
-        # (journal/engine-client.md). Use it where memory or other engines are in doubt. Only the cost was
-        # measured.
-        verify: bool = False,
+        # `False` saves reading every byte (journal/bugs/local-hit-serves-rot.md). It is not the default
+        # because rotten memory is then served. Use it only if the caller checks the bytes itself.
+        verify: bool | None = None,
         timeout: float | None = None,
     ) -> Blocks:
         """The longest prefix that can be had, up to ``limit`` blocks, pinned in local memory.
 
         With ``at_least`` it returns once that many are local, and `Blocks.arriving` counts the rest.
-        ``verify`` hashes every block again, and raises `Miss` if one has changed.
+        Every block is hashed, and one that has changed is missed. With ``verify=True`` that raises `Miss`,
+        and with ``verify=False`` nothing is hashed.
 
         It includes an `Unconfirmed` change that has landed, and so can be longer than ``len(session)``.
         """

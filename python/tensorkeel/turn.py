@@ -18,9 +18,7 @@ class Turn(TurnHandle):
         # This answers early, and is off because the caller must ask again for the rest. Use it for long
         # fetches. Its gain was not measured: see `Session.resolve` and journal/streaming.md.
         at_least: int | None = None,
-        # `verify` finds rotten local blocks, and is off because it reads every byte. Use it where memory is
-        # in doubt. Only its cost was measured: see `Session.resolve` and journal/engine-client.md.
-        verify: bool = False,
+        verify: bool | None = None,
         timeout: float | None = None,
     ) -> Blocks:
         """The longest prefix of ``keys`` that can be had, pinned in local memory.

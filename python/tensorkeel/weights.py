@@ -122,9 +122,8 @@ class Weights(WeightsHandle):
     keeps all of these shards in memory until it is dropped.
     """
 
-    # `verify` finds shards that have changed in memory. Off because it hashes every byte again, although each
-    # was checked on arrival. Use it where memory or other engines are in doubt. No gain was measured, and no
-    # journal entry covers it.
+    # `verify` finds shards that have changed since these weights first gave them. Off because each was hashed
+    # then. Use it for weights that have long been open.
     def wait(self, *, verify: bool = False, timeout: float | None = None) -> None:
         """Waits for all shards. ``verify`` hashes them again, and raises `Miss` if one has rotted."""
         self._native.wait(verify, timeout).wait()

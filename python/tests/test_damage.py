@@ -1,6 +1,7 @@
 """A bit flips in a node's memory."""
 
 import os
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import pytest
@@ -50,7 +51,7 @@ def test_a_turn_gives_rotten_bytes_no_new_version(lone_node: tk.LocalCluster, si
     cache.put(*prompt)
     flip_a_bit_of(prompt.buffers[0], lone_node)
     turn = cache.turn("agent")
-    assert len(turn.resolve((prompt + own).keys)) == 1
+    assert len(turn.resolve((prompt + own).keys, verify=False)) == 1
 
     with pytest.raises(tk.Miss):
         turn.append(*own, at=1)
@@ -58,3 +59,42 @@ def test_a_turn_gives_rotten_bytes_no_new_version(lone_node: tk.LocalCluster, si
     assert len(turn.resolve((prompt + own).keys)) == 0
     turn.append(*(prompt + own), at=0)
     assert holds(cache.read("agent", verify=True), prompt + own)
+
+
+READS: dict[str, Callable[[tk.Cache, list[bytes]], Iterable[tk.Blocks]]] = {
+    "session": lambda cache, _: [cache.open("agent").resolve()],
+    "session's stream": lambda cache, _: cache.open("agent").stream().batches(),
+    "read": lambda cache, _: [cache.read("agent")],
+    "keys": lambda cache, keys: [cache.resolve(keys)],
+    "keys' stream": lambda cache, keys: cache.stream(keys).batches(),
+    "turn": lambda cache, keys: [cache.turn("agent").resolve(keys)],
+    "turn's stream": lambda cache, keys: cache.turn("agent").stream(keys).batches(),
+}
+
+
+@pytest.mark.parametrize("size", [4 * KIB, MIB])
+@pytest.mark.parametrize("read", READS)
+def test_a_block_that_has_rotted_is_missed(lone_node: tk.LocalCluster, read: str, size: int) -> None:
+    client, sound, rotten, later = lone_node.connect(), fresh(1, size), fresh(1, size), fresh(1, size)
+    cache = client.cache("model")
+    for contents in sound, rotten, later:
+        cache.open("agent").append(*contents)
+    flip_a_bit_of(rotten.buffers[0], lone_node)
+
+    batches = list(READS[read](cache, (sound + rotten + later).keys))
+
+    assert [bytes(block.data) for batch in batches for block in batch] == sound.buffers
+    assert (batches[-1].missed, client.status()["damaged_chunks"]) == (2, 1)
+    cache.turn("agent").append(*(rotten + later), at=1)
+    assert holds(cache.read("agent"), sound + rotten + later)
+
+
+@pytest.mark.parametrize("size", [4 * KIB, 3 * MIB])
+def test_weights_that_have_rotted_are_mended_before_they_are_given(size: int) -> None:
+    with tk.LocalCluster(hosts=2, memory="16MiB", metadata_members=1) as cluster:
+        client, shard = cluster.connect(0), os.urandom(size)
+        cluster.connect(1).publish("model", "1", {"shard": shard})
+        with client.weights("model", "1"):
+            flip_a_bit_of(shard[-KIB:], cluster)
+            assert client.weights("model", "1").shards["shard"] == shard
+        assert client.status()["damaged_chunks"] == 1

@@ -169,7 +169,9 @@ impl Bench {
         let connect = |host| {
             // A connection is driven by the runtime on which it was made.
             let cluster = cluster.clone();
-            let (connecting, client) = async move { cluster.connect(host).await }.remote_handle();
+            // The replayer checks the bytes itself, and must see wrong ones to count them.
+            let (connecting, client) =
+                async move { cluster.connect(host).await.map(|it| it.unverified()) }.remote_handle();
             threads.spawn(host, connecting);
             client
         };

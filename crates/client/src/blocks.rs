@@ -8,9 +8,11 @@ use bytes::Bytes;
 use tensorkeel_core::engine::{Part, PinId, Request, Span, View};
 use tensorkeel_core::{Error, Key, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
+use tokio::task::spawn_blocking;
 
-use crate::connection::Connection;
-use crate::payload::threads_for;
+use crate::connection::{Connection, Effect};
+use crate::deadline::Deadline;
+use crate::payload::{MAX_CALLER_BYTES, on_threads, outcome_of, threads_for};
 
 const PINNED: &str = "the node pins only blocks that exist";
 
@@ -272,35 +274,39 @@ impl Blocks {
         count
     }
 
-    // This finds a local block that has rotted or been overwritten. Off because it reads every byte: a
-    // resolve of 667 blocks of 2 MiB took 25 ms on eight threads instead of 147 µs
-    // (journal/engine-client.md). Use it where memory or other engines are in doubt. Only the cost was
-    // measured.
-    /// Hashes every block again, and blocks until that is done. Large views are spread over a few threads.
+    /// Hashes every block again, and blocks until that is done. A resolve has done so once already.
     ///
     /// A block that does not match its version is an [`Error::Miss`], and the node is told to drop it.
     pub fn verify(&self) -> Result<()> {
-        let next = AtomicU32::new(0);
+        let Some(position) = self.first_damaged() else { return Ok(()) };
+        drop(self.0.connection.wire.call(self.doubt(position), u64::MAX));
+        Err(Error::Miss(format!("block {position} does not match its checksum")))
+    }
+
+    /// These blocks up to the first chunk in which one does not match its version. The node drops that chunk.
+    pub(crate) async fn sound_part(self, deadline: Deadline) -> Self {
+        let damaged = match (self.0.view.bytes <= MAX_CALLER_BYTES as u64, self.clone()) {
+            (true, blocks) => blocks.first_damaged(),
+            (false, blocks) => outcome_of(spawn_blocking(move || blocks.first_damaged())).await,
+        };
+        let Some(position) = damaged else { return self };
+        drop(self.0.connection.call(self.doubt(position), Effect::Reads, deadline).await);
+        let sound = self.0.ends.iter().copied().rfind(|&end| end <= position).unwrap_or(0);
+        self.cut(sound, self.len() - sound + self.missed() + self.arriving(), 0, self.is_unconfirmed())
+    }
+
+    /// Large views are spread over a few threads.
+    fn first_damaged(&self) -> Option<u32> {
+        let (next, namespace) = (AtomicU32::new(0), self.0.namespace.digest());
         let first_damaged = || loop {
             let position = next.fetch_add(1, Relaxed);
             let block = self.get(position)?;
-            if Version::of(&self.0.namespace, block.stored_key(), block.whole()) != block.version() {
+            if Version::under(namespace, block.stored_key(), block.whole()) != block.version() {
                 return Some(position);
             }
         };
         let threads = threads_for(self.iter().map(|block| block.whole().len()).sum(), self.len() as usize);
-        let damaged = std::thread::scope(|scope| {
-            let helpers: Vec<_> = (1..threads).map(|_| scope.spawn(first_damaged)).collect();
-            let own = first_damaged();
-            helpers
-                .into_iter()
-                .filter_map(|helper| helper.join().expect("hashing does not panic"))
-                .chain(own)
-                .min()
-        });
-        let Some(position) = damaged else { return Ok(()) };
-        drop(self.0.connection.wire.call(self.doubt(position), u64::MAX));
-        Err(Error::Miss(format!("block {position} does not match its checksum")))
+        on_threads(threads, first_damaged).into_iter().flatten().min()
     }
 
     /// The request that has the node check the block at `position`.

@@ -77,6 +77,12 @@ impl Cache {
         self.with_part(self.client.part.for_any_ranks())
     }
 
+    /// See [`Client::unverified`].
+    #[must_use]
+    pub fn unverified(&self) -> Self {
+        Self::new(self.client.unverified(), self.namespace.clone())
+    }
+
     fn with_part(&self, part: Part) -> Self {
         Self::new(self.client.with_part(part), self.namespace.clone())
     }

@@ -33,6 +33,8 @@ pub struct Client {
     pub(crate) part: Part,
     /// So many of the last blocks of each append are state.
     pub(crate) state: u32,
+    /// Whether it hashes what it is given.
+    pub(crate) verifies: bool,
 }
 
 struct Endpoint {
@@ -76,6 +78,7 @@ impl Client {
             fetch_limit: None,
             part: Part::WHOLE,
             state: 0,
+            verifies: true,
         })
     }
 
@@ -83,6 +86,14 @@ impl Client {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, call: None, ..self.clone() }
+    }
+
+    // This saves reading every byte of a hit (journal/bugs/local-hit-serves-rot.md). Off because memory that has rotted
+    // or been overwritten is then served. Use it only if the caller checks the bytes itself.
+    /// The same client, which does not hash the blocks and weights that it gives. Its caches and sessions inherit that.
+    #[must_use]
+    pub fn unverified(&self) -> Self {
+        Self { verifies: false, ..self.clone() }
     }
 
     /// The same client for the steps of one public call, which begins now. They all have its deadline.
@@ -174,7 +185,19 @@ impl Client {
         let deadline = self.deadline();
         let connection = self.connection(deadline).await?;
         let response = connection.call(request, Effect::Reads, deadline).await?;
-        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), self.part, view))
+        self.blocks(connection, namespace, response, deadline).await
+    }
+
+    /// The view in `response`, as far as it is sound.
+    pub(crate) async fn blocks(
+        &self,
+        connection: Arc<Connection>,
+        namespace: &Namespace,
+        response: Response,
+        deadline: Deadline,
+    ) -> Result<Blocks> {
+        let blocks = answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), self.part, view))?;
+        Ok(if self.verifies { Box::pin(blocks.sound_part(deadline)).await } else { blocks })
     }
 
     /// The connection to the node's current life.

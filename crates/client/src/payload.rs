@@ -23,8 +23,8 @@ use crate::keys::check_count;
 use crate::length::Length;
 use crate::pins::Unlisted;
 
-/// Up to this much is copied by the calling task, in less time than waking a thread and being woken.
-const MAX_CALLER_BYTES: usize = 256 << 10;
+/// Up to this much is copied or hashed by the calling task, in less time than waking a thread and being woken.
+pub(crate) const MAX_CALLER_BYTES: usize = 256 << 10;
 /// The least work that is worth another thread.
 const BYTES_PER_THREAD: usize = 2 << 20;
 static MAX_THREADS: LazyLock<usize> =
@@ -295,7 +295,7 @@ impl Drop for Draft {
     }
 }
 
-async fn outcome_of<T>(task: tokio::task::JoinHandle<T>) -> T {
+pub(crate) async fn outcome_of<T>(task: tokio::task::JoinHandle<T>) -> T {
     match task.await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(outcome) => outcome,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
@@ -340,4 +340,17 @@ fn first_changed<'a>(views: &'a [Blocks], versions: &[Version]) -> Option<(&'a B
 /// How many threads should share the copying or hashing of `blocks` blocks that have `bytes` in all.
 pub(crate) fn threads_for(bytes: usize, blocks: usize) -> usize {
     bytes.div_ceil(BYTES_PER_THREAD).min(blocks).min(*MAX_THREADS)
+}
+
+/// Runs `work` on this thread, and on as many others as can be had, up to `threads` in all.
+pub(crate) fn on_threads<T: Send>(threads: usize, work: impl Fn() -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, &work).ok();
+        let (helpers, own) = (Vec::from_iter((1..threads).map_while(spawn)), work());
+        helpers
+            .into_iter()
+            .map(|helper| helper.join().expect("hashing does not panic"))
+            .chain([own])
+            .collect()
+    })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tensorkeel_core::engine::{JointRequest, LongSearch, Request, Response, Search};
 use tensorkeel_core::{KeyList, RUN_KEYS, Result};
 
-use crate::connection::{Connection, Effect, answered};
+use crate::connection::{Connection, Effect};
 use crate::{Blocks, Client};
 
 /// Fewer keys than this cost the node too little to be worth its memory.
@@ -21,9 +21,9 @@ pub(crate) struct UnsentSearch {
 
 impl UnsentSearch {
     pub(crate) async fn view(self, client: &Client) -> Result<Blocks> {
-        let namespace = self.search.query().namespace.clone();
+        let (namespace, deadline) = (self.search.query().namespace.clone(), client.deadline());
         let (connection, response) = self.send(client).await?;
-        answered!(response, Response::View(view) => Blocks::new(connection, namespace, client.part, view))
+        client.blocks(connection, &namespace, response, deadline).await
     }
 
     pub(crate) async fn send(self, client: &Client) -> Result<(Arc<Connection>, Response)> {

@@ -88,6 +88,12 @@ impl Session {
         self.with_client(self.client.with_timeout(timeout))
     }
 
+    /// See [`Client::unverified`].
+    #[must_use]
+    pub fn unverified(&self) -> Self {
+        self.with_client(self.client.unverified())
+    }
+
     pub(crate) fn with_client(&self, client: Client) -> Self {
         Self { client, shared: self.shared.clone() }
     }
@@ -205,7 +211,7 @@ impl Session {
         let request = Request::Session(request(handle, certainty));
         let (response, namespace) =
             (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
-        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), self.client.part, view))
+        self.client.blocks(connection, namespace, response, deadline).await
     }
 
     /// The handle with the changes that are known to have landed, and what is known of the others.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::{JointRequest, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{JointRequest, Request, SessionRequest};
 use tensorkeel_core::{Namespace, Result, SessionId};
 use tokio::time::Instant;
 
-use crate::connection::{Effect, answered};
+use crate::connection::Effect;
 use crate::search::UnsentSearch;
 use crate::{Blocks, Client, Session};
 
@@ -76,7 +76,8 @@ impl Stream {
             Some(session) => Request::Session(SessionRequest::Next(session, pin)),
             None => JointRequest::Next(self.namespace.clone(), pin).by(self.client.part),
         };
-        let response = connection.call(request, Effect::Reads, self.client.deadline()).await?;
-        answered!(response, Response::View(view) => Blocks::new(connection.clone(), self.namespace.clone(), self.client.part, view))
+        let deadline = self.client.deadline();
+        let response = connection.call(request, Effect::Reads, deadline).await?;
+        self.client.blocks(connection.clone(), &self.namespace, response, deadline).await
     }
 }

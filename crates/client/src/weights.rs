@@ -9,12 +9,15 @@ use parking_lot::Mutex;
 use tensorkeel_core::engine::{
     Opened, Piece, Request, Response, Rollout, Selection, WeightsRequest, WeightsResponse,
 };
-use tensorkeel_core::weights::{Blob, Hash, Manifest, ModelName, ShardName, VersionName};
+use tensorkeel_core::weights::{
+    Blob, CHUNK_BYTES, ChunkHashes, Hash, Manifest, ModelName, ShardName, VersionName,
+};
 use tensorkeel_core::{Error, Name, Result};
 use tensorkeel_memory::{Joined, PrivateExtent};
 
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
+use crate::payload::{on_threads, outcome_of, threads_for};
 use crate::pins::Unlisted;
 use crate::tensors::TensorIndex;
 use crate::{Client, DEFAULT_TIMEOUT};
@@ -36,7 +39,7 @@ struct Pinned {
     connection: Arc<Connection>,
     opened: Opened,
     /// For each shard, where it lies, once it is known to have arrived.
-    places: Vec<OnceLock<Place>>,
+    places: Vec<OnceLock<Arc<Place>>>,
 }
 
 struct Place {
@@ -205,7 +208,7 @@ impl Weights {
     }
 
     async fn arrival(&self, positions: Range<usize>, deadline: Deadline) -> Result<()> {
-        let Pinned { connection, opened, places, .. } = &*self.pinned;
+        let Pinned { client, connection, opened, places } = &*self.pinned;
         let awaited: Vec<usize> = positions.filter(|&at| places[at].get().is_none()).collect();
         if awaited.is_empty() {
             return Ok(());
@@ -218,9 +221,27 @@ impl Weights {
         for (at, pieces) in awaited.into_iter().zip(found) {
             connection.wire.pins.add_weights(opened.pin, &pieces);
             let joined = connection.mapping.join(&pieces)?;
-            places[at].get_or_init(|| Place { pieces, joined });
+            let place = Arc::new(Place { pieces, joined });
+            if client.verifies && !self.is_sound(at, &place).await {
+                let shard = &opened.shards[at];
+                connection
+                    .call(Request::Weights(WeightsRequest::Mend(shard.blob)), Effect::Reads, deadline)
+                    .await?;
+                if !self.is_sound(at, &place).await {
+                    return Err(mismatch(shard.name.as_str()));
+                }
+            }
+            places[at].get_or_init(|| place);
         }
         Ok(())
+    }
+
+    async fn is_sound(&self, position: usize, place: &Arc<Place>) -> bool {
+        let (pinned, place) = (self.pinned.clone(), place.clone());
+        let hash = move || {
+            is_blob(pinned.connection.mapping.extent(&place.joined), pinned.opened.shards[position].blob)
+        };
+        outcome_of(tokio::task::spawn_blocking(hash)).await
     }
 }
 
@@ -243,12 +264,10 @@ impl Shard {
         self.pinned.opened.shards[self.position].name.as_str()
     }
 
-    /// Hashes it again, on this thread. If it no longer matches the manifest, that is an [`Error::Miss`].
+    /// Hashes it again, and blocks until that is done. If it no longer matches the manifest, that is an [`Error::Miss`].
     pub fn verify(&self) -> Result<()> {
-        let intact = Blob::of(self) == self.pinned.opened.shards[self.position].blob;
-        intact
-            .then_some(())
-            .ok_or_else(|| Error::Miss(format!("shard {} does not match its hash", self.name())))
+        let blob = self.pinned.opened.shards[self.position].blob;
+        is_blob(self, blob).then_some(()).ok_or_else(|| mismatch(self.name()))
     }
 
     /// Maps it once more, for a loader whose model may write to what it is given.
@@ -297,6 +316,25 @@ impl fmt::Debug for Shard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Shard").field("name", &self.name()).field("bytes", &self.len()).finish()
     }
+}
+
+/// Whether `bytes` have the hash of `blob`. Many are spread over a few threads.
+fn is_blob(bytes: &[u8], blob: Blob) -> bool {
+    if blob.chunks() == 1 || bytes.len() as u64 != blob.len {
+        return Blob::of(bytes) == blob;
+    }
+    let mut hashes = vec![[0; 32]; blob.chunks()];
+    let unclaimed = Mutex::new(bytes.chunks(CHUNK_BYTES).zip(&mut hashes).enumerate());
+    on_threads(threads_for(bytes.len(), blob.chunks()), || {
+        for (index, (chunk, hash)) in std::iter::from_fn(|| unclaimed.lock().next()) {
+            *hash = blob.chunk_hash(index, chunk).0;
+        }
+    });
+    ChunkHashes::verified(blob, hashes.as_flattened()).is_some()
+}
+
+fn mismatch(shard: &str) -> Error {
+    Error::Miss(format!("shard {shard} does not match its hash"))
 }
 
 fn select(model: &str, version: &str, shards: Option<&[&str]>) -> Result<Selection> {

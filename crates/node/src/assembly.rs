@@ -144,8 +144,16 @@ async fn serve(
     let owns_first_shard =
         move || known.machine().topology().shard_at(Slot(0)).is_some_and(|it| it.owner == me);
     spawn_local(saves.clone().rescue_versions(is_back, owns_first_shard));
-    let weights =
-        Weights::start(&config, clock, &transport, memory.clone(), saves.clone(), directory.clone());
+    let damaged_chunks = Rc::new(Cell::new(0));
+    let weights = Weights::start(
+        &config,
+        clock,
+        &transport,
+        memory.clone(),
+        saves.clone(),
+        directory.clone(),
+        damaged_chunks.clone(),
+    );
     let store = Store::start(&config, (&joined, &catalog), clock, &transport, directory.clone(), memory);
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let opening = store.clone();
@@ -167,12 +175,9 @@ async fn serve(
         weights: &weights,
     };
     let steering = Steering::start(steered, clock, &config);
-    let damaged_chunks = Rc::new(Cell::new(0));
-    let [of_cache, of_weights] = [damaged_chunks.clone(), damaged_chunks.clone()];
+    let of_cache = damaged_chunks.clone();
     spawn_local(scrubber::scrub(arena, move |_| of_cache.update(|chunks| chunks + 1)));
-    spawn_local(
-        weights.clone().scrub(config.upkeep.scrub_interval, move || of_weights.update(|chunks| chunks + 1)),
-    );
+    spawn_local(weights.clone().scrub(config.upkeep.scrub_interval));
 
     let admin = Rc::new(Admin {
         url: http.as_ref().map(|http| http.url.clone()),

@@ -1,4 +1,4 @@
-//! Finds rot. A local hit is not hashed again, so this slowly rehashes everything that is resident.
+//! Finds rot before an engine does: it slowly rehashes everything that is resident.
 //!
 //! A chunk that fails is quarantined, see [`Chunk::is_damaged`]. Hashing happens off the control thread in
 //! slices of well under a millisecond, at a rate that costs a fraction of a percent of one core.

@@ -27,9 +27,9 @@ pub(crate) struct Pin {
 }
 
 impl Pin {
-    /// Hashes the blocks first if `verify` is set, on a thread where an event loop does not wait for it.
-    pub(crate) async fn new(blocks: Blocks, verify: bool) -> tensorkeel_core::Result<Self> {
-        if verify {
+    /// With a `verify`, the client has not hashed the blocks. If that is true, damage is an error and not a shorter view.
+    pub(crate) async fn new(blocks: Blocks, verify: Option<bool>) -> tensorkeel_core::Result<Self> {
+        if verify == Some(true) {
             let blocks = blocks.clone();
             tokio::task::spawn_blocking(move || blocks.verify()).await.expect("hashing does not panic")?;
         }

@@ -100,8 +100,9 @@ impl Cache {
         Ok(Call::new(async move { cache.turn(&name).await.map(Turn::new) }))
     }
 
-    fn read(&self, name: String, verify: bool, timeout: Timeout) -> PyResult<Call> {
+    fn read(&self, name: String, verify: Option<bool>, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
+        let cache = if verify.is_some() { cache.unverified() } else { cache };
         Ok(Call::new(async move { Pin::new(cache.read(&name).await?, verify).await }))
     }
 
@@ -150,11 +151,12 @@ impl Cache {
         &self,
         keys: &Bound<'_, PyAny>,
         versions: Option<&Bound<'_, PyAny>>,
-        verify: bool,
+        verify: Option<bool>,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let (cache, keys) = (self.within(timeout)?, arguments::keys(keys)?);
         let versions = versions.map(arguments::versions).transpose()?;
+        let cache = if verify.is_some() { cache.unverified() } else { cache };
         Ok(Call::new(async move {
             let blocks = match versions {
                 Some(versions) => cache.resolve_exact(keys, &versions).await,

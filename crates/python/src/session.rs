@@ -76,11 +76,12 @@ impl Session {
         &self,
         limit: Option<Count>,
         at_least: Option<Count>,
-        verify: bool,
+        verify: Option<bool>,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let session = self.within(timeout)?;
         let [limit, at_least] = [limit, at_least].map(|count| count.map_or(u32::MAX, |count| count.0));
+        let session = if verify.is_some() { session.unverified() } else { session };
         Ok(Call::new(async move { Pin::new(session.resolve_early(limit, at_least).await?, verify).await }))
     }
 }

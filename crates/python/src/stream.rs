@@ -33,7 +33,7 @@ impl Stream {
                 Source::Turn(stream) => stream.next().await?,
             };
             match batch {
-                Some(blocks) => Pin::new(blocks, false).await.map(Some),
+                Some(blocks) => Pin::new(blocks, None).await.map(Some),
                 None => Ok(None),
             }
         }))

@@ -42,11 +42,12 @@ impl Turn {
         &self,
         keys: &Bound<'_, PyAny>,
         at_least: Option<Count>,
-        verify: bool,
+        verify: Option<bool>,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let (turn, keys) = (self.within(timeout)?, arguments::keys(keys)?);
         let at_least = at_least.map_or(u32::MAX, |count| count.0);
+        let turn = if verify.is_some() { turn.unverified() } else { turn };
         Ok(Call::new(async move { Pin::new(turn.resolve_early(&keys, at_least).await?, verify).await }))
     }
 

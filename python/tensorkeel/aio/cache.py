@@ -24,7 +24,7 @@ class Cache(CacheHandle):
         """See `tensorkeel.Cache.open`."""
         return Session(await complete(self._native.open(name, timeout)))
 
-    async def read(self, name: str, *, verify: bool = False, timeout: float | None = None) -> Blocks:
+    async def read(self, name: str, *, verify: bool | None = None, timeout: float | None = None) -> Blocks:
         """See `tensorkeel.Cache.read`."""
         return Blocks(await complete(self._native.read(name, verify, timeout)))
 
@@ -81,7 +81,7 @@ class Cache(CacheHandle):
         keys: Iterable[bytes],
         versions: Iterable[bytes] | None = None,
         *,
-        verify: bool = False,
+        verify: bool | None = None,
         timeout: float | None = None,
     ) -> Blocks:
         """See `tensorkeel.Cache.resolve`."""

@@ -35,7 +35,7 @@ class Session(SessionHandle):
         *,
         limit: int | None = None,
         at_least: int | None = None,
-        verify: bool = False,
+        verify: bool | None = None,
         timeout: float | None = None,
     ) -> Blocks:
         """See `tensorkeel.Session.resolve`."""

@@ -17,7 +17,7 @@ class Turn(TurnHandle):
         keys: Iterable[bytes],
         *,
         at_least: int | None = None,
-        verify: bool = False,
+        verify: bool | None = None,
         timeout: float | None = None,
     ) -> Blocks:
         """See `tensorkeel.Turn.resolve`."""

@@ -79,7 +79,7 @@ impl Share {
         let start = start.map(instant);
         let script = Arc::new(Script::new(trace, host)?);
         let (client, contents) = (
-            Client::connect(&socket).await?,
+            Client::connect(&socket).await?.unverified(),
             Arc::new(Contents::salted(header.block_bytes, header.values(), salt)),
         );
         let engine = Arc::new(Engine {

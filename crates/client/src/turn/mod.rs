@@ -162,6 +162,12 @@ impl Turn {
         Self { cache: self.cache.with_timeout(timeout), ..self.clone() }
     }
 
+    /// See [`Client::unverified`](crate::Client::unverified).
+    #[must_use]
+    pub fn unverified(&self) -> Self {
+        Self { cache: self.cache.unverified(), ..self.clone() }
+    }
+
     /// See [`Session::with_state`].
     #[must_use]
     pub fn with_state(&self, blocks: u32) -> Self {

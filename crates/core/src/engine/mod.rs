@@ -178,6 +178,7 @@ impl Request {
                         | WeightsRequest::StillOpen(..)
                         | WeightsRequest::Describe(..)
                         | WeightsRequest::Await(_)
+                        | WeightsRequest::Mend(_)
                 )
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })

@@ -35,6 +35,8 @@ pub enum WeightsRequest {
     StillOpen(ModelName, VersionName),
     /// Asks these nodes which versions they have had rolled out for at least so long. Answered by [`WeightsResponse::InUse`].
     DeclaredFor(ModelName, Vec<Name>, Duration),
+    /// Has the node hash a shard that the caller has pinned, and load again what has rotted. Answered as `Await` is.
+    Mend(Blob),
 }
 
 /// Some or all shards of a version.

@@ -19,7 +19,7 @@ mod spread;
 mod upcoming;
 mod usage;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -67,6 +67,8 @@ pub(crate) struct Weights {
     spreads: RefCell<HashMap<Topic, Weak<Spread>>>,
     /// Told whenever a load that has stalled finds its version deleted or lost.
     stalled_for_good: Notify,
+    /// The node's count of rot.
+    damaged_chunks: Rc<Cell<u64>>,
     declared: Declared,
     upcoming: Upcoming,
     pruning: Pruning,
@@ -110,6 +112,7 @@ impl Weights {
         memory: Rc<Memory>,
         saves: Rc<Saves>,
         directory: Rc<Directory>,
+        damaged_chunks: Rc<Cell<u64>>,
     ) -> Rc<Self> {
         let cache = Arc::<WeightCache>::default();
         let relay = Relay { cache: cache.clone(), disk: saves.disk().clone() };
@@ -127,6 +130,7 @@ impl Weights {
             cache,
             spreads: RefCell::default(),
             stalled_for_good: Notify::new(),
+            damaged_chunks,
             declared: Declared::new(&config.data_dir),
             upcoming: Upcoming::default(),
             pruning: Pruning::default(),
@@ -196,6 +200,10 @@ impl Weights {
                 WeightsResponse::Described(located.upload.version, manifest.shards().to_vec())
             }
             WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
+            WeightsRequest::Mend(blob) => {
+                self.scrub_now(blob, deadline).await;
+                WeightsResponse::Places(self.arrival(&[blob], deadline).await?)
+            }
             WeightsRequest::DeclaredFor(model, nodes, age) => {
                 WeightsResponse::InUse(usage::declared_for(self, &model, &nodes, age).await?)
             }

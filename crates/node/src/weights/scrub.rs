@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Weights;
 use crate::scrubber::{SLICE_BYTES, pause};
@@ -18,8 +18,8 @@ const SCRUB_INTERVALS_PER_PASS: u32 = 10;
 const SLICE_CHUNKS: usize = SLICE_BYTES as usize / CHUNK_BYTES;
 
 impl Weights {
-    /// Reads all shards again and again, and tells `on_damage` of each slice that had rotted.
-    pub(crate) async fn scrub(self: Rc<Self>, scrub_interval: Duration, on_damage: impl Fn()) {
+    /// Reads all shards again and again.
+    pub(crate) async fn scrub(self: Rc<Self>, scrub_interval: Duration) {
         let pass = scrub_interval * SCRUB_INTERVALS_PER_PASS;
         loop {
             sleep(pause(pass, 0, 0)).await;
@@ -28,16 +28,21 @@ impl Weights {
             let all = blobs.iter().flat_map(|blob| (0..blob.chunks()).map(|index| (*blob, index)));
             let mut all = all.peekable();
             while all.peek().is_some() {
-                if !self.scrub_slice(all.by_ref().take(SLICE_CHUNKS).collect()).await {
-                    on_damage();
-                }
+                self.scrub_slice(all.by_ref().take(SLICE_CHUNKS).collect()).await;
                 sleep(pause(pass, SLICE_BYTES, (chunks * CHUNK_BYTES) as u64)).await;
             }
         }
     }
 
-    /// Returns whether these chunks were sound.
-    async fn scrub_slice(&self, mut chunks: Vec<(Blob, usize)>) -> bool {
+    /// Reads a shard that an engine has found damaged.
+    pub(super) async fn scrub_now(&self, blob: Blob, deadline: Instant) {
+        let mut rest = 0..self.cache.get(&blob).map_or(0, |_| blob.chunks());
+        while !rest.is_empty() && Instant::now() < deadline {
+            self.scrub_slice(rest.by_ref().take(SLICE_CHUNKS).map(|index| (blob, index)).collect()).await;
+        }
+    }
+
+    async fn scrub_slice(&self, mut chunks: Vec<(Blob, usize)>) {
         let cache = self.cache.clone();
         let rotten = spawn_blocking(move || {
             chunks.retain(|(blob, index)| cache.get(blob).is_some_and(|shard| shard.is_rotten(*index)));
@@ -49,6 +54,6 @@ impl Weights {
             self.cache.get(blob).inspect(|shard| shard.give_up(*index));
             self.spreads().iter().for_each(|spread| spread.reload(blob));
         }
-        rotten.is_empty()
+        self.damaged_chunks.update(|chunks| chunks + u64::from(!rotten.is_empty()));
     }
 }
