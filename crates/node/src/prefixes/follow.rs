@@ -255,7 +255,7 @@ impl Search<'_> {
         let (prefixes, namespace) = (self.prefixes, &self.query.namespace);
         let (chunks, inherited) = prefixes.sessions.parts_of(chain);
         let needed = chunks[..inherited].iter().enumerate().filter_map(|(index, chunk)| {
-            Some((chunk.id, self.position_of(chunk.first_key).or_else(|| middles.get(&index).copied())?))
+            Some((chunk.id, middles.get(&index).copied().or_else(|| self.position_of(chunk.first_key))?))
         });
         let mut open = HashMap::from_iter(needed.filter(|(id, _)| !self.followed.vetted.contains_key(id)));
         // Usually the chain that has put them has just been listed too.
@@ -298,7 +298,7 @@ impl Search<'_> {
             {
                 return false;
             }
-            let position = self.position_of(chunk.first_key).or_else(|| middles.get(&index).copied());
+            let position = middles.get(&index).copied().or_else(|| self.position_of(chunk.first_key));
             // The same chunk is asked for again, since this chain may know other holders.
             let is_open = |position: &usize| {
                 self.followed.requested.get(position).is_none_or(|(id, _)| *id == chunk.id)

@@ -197,8 +197,9 @@ fn milestone(copy: &SessionCopy<Cached>, at: u32, chunks: &[Chunk], state: u32) 
     let own @ [_, ..] = state_chunks(chunks, state) else { return None };
     let before = || copy.prefix(at).chain(chunks[..chunks.len() - own.len()].iter().map(Chunk::whole));
     let bytes = |chunk: ChunkRef| u64::from(chunk.bytes);
-    let added = copy.prefix(copy.replaced_state_at(at)).map(bytes).sum()..before().map(bytes).sum();
-    is_milestone(bytes_of(own), added).then(|| (own.into(), Anchor::after(before())))
+    let added = |last_at| copy.prefix(last_at).map(bytes).sum()..before().map(bytes).sum();
+    let is_due = copy.replaced_state_at(at).is_none_or(|last_at| is_milestone(bytes_of(own), added(last_at)));
+    is_due.then(|| (own.into(), Anchor::after(before())))
 }
 
 fn refusal(verdict: Verdict, session: &SessionId, at: u32) -> Error {

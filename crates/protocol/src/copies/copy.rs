@@ -30,7 +30,7 @@ pub struct SessionCopy<B> {
     len: u32,
     inherited: u32,
     /// See [`Self::replaced_state_at`].
-    state_was_at: u32,
+    state_was_at: Option<u32>,
     chunks: Vec<Held<B>>,
     /// Where the others may be, best first.
     sources: Vec<Holder>,
@@ -84,7 +84,7 @@ impl<B> SessionCopy<B> {
             attached_to: None,
             len: 0,
             inherited: 0,
-            state_was_at: 0,
+            state_was_at: Some(0),
             chunks: Vec::new(),
             sources: Vec::new(),
             others_needed: false,
@@ -192,13 +192,13 @@ impl<B> SessionCopy<B> {
 
     /// Where the state stood that an append from `at` on replaces, or else the last that was cut off through this copy.
     ///
-    /// It is zero after a rewind, which may have dropped the blocks that any earlier state follows.
-    pub fn replaced_state_at(&self, at: u32) -> u32 {
+    /// It is `None` after a rewind, which may have dropped the blocks that any earlier state follows.
+    pub fn replaced_state_at(&self, at: u32) -> Option<u32> {
         let state = self.chunks.iter().rev().take_while(|held| held.chunk.is_state);
         match self.len.saturating_sub(at) {
             0 => self.state_was_at,
-            cut if cut <= state.map(|held| held.chunk.blocks).sum() => at,
-            _ => 0,
+            cut if cut <= state.map(|held| held.chunk.blocks).sum() => Some(at),
+            _ => None,
         }
     }
 
@@ -375,7 +375,7 @@ impl<B> SessionCopy<B> {
         if self.epoch != epoch || self.len < at {
             return;
         }
-        self.state_was_at = self.replaced_state_at(at);
+        self.state_was_at = self.replaced_state_at(at).or(chunks.iter().any(|it| it.is_state).then_some(end));
         // Such a notice may also have cut it exactly to `at`, which would hide that this append truncates.
         if at < self.len || self.role != Role::Home {
             self.note_cut(epoch, end);

@@ -235,3 +235,18 @@ fn nobody_is_asked_about_the_links_of_living_chains() {
         Ok(())
     });
 }
+
+#[test]
+fn keys_that_were_put_elsewhere_are_found_in_any_order() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
+        let orders = [vec![5, 0], (0..200).rev().collect(), (1..=200).map(|it| it * 77 % 200).collect()];
+        for (first, order) in (0..).step_by(1000).zip(orders) {
+            sim.cache(0).put(blocks(first..first + 200)).await?;
+            sim.rest(3).await;
+            let keys = Vec::from_iter(order.iter().map(|it| key(first + it)));
+            assert_eq!(sim.cache(1).resolve(keys).await?.len() as usize, order.len());
+        }
+        Ok(())
+    });
+}

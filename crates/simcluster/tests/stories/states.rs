@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use futures::future::try_join_all;
 use tensorkeel_client::Error;
-use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, key, story};
 
 /// The one block of state that follows so many others has this much more as its number.
 const STATE: u64 = 1000;
@@ -208,6 +208,36 @@ fn a_milestone_is_written_where_its_session_looks_for_it() {
 
             assert_eq!(sim.cache(host).read(&name).await?.len(), 20);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_state_after_a_rewind_is_a_milestone_however_short_its_session() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for (kept, end) in [(0, 20), (5, 6), (6, 7)] {
+            turn(&sim, 0, kept, end).await?;
+        }
+        sim.rest(120).await;
+        assert_eq!(written(&sim)?, [6]);
+        assert_eq!(sim.cache(1).resolve(&[key(STATE + 6)]).await?.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_whose_drives_hang_still_puts_milestones() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        sim.set_all_drives(0, Some(DriveFault::Hung));
+        for other in 100..140 {
+            sim.cache(0).open(&format!("other-{other}")).await?.append(blocks(other..other + 1)).await?;
+            sim.rest(1).await;
+        }
+        turn(&sim, 0, 0, 20).await?;
+        turn(&sim, 0, 20, 21).await?;
+        assert_eq!(sim.cache(1).resolve(&[key(STATE + 20)]).await?.len(), 1);
         Ok(())
     });
 }

@@ -445,6 +445,11 @@ impl Disks {
             && (!self.has_drives || has_group && self.progress.has_caught_up(&self.groups, &self.holder))
     }
 
+    /// Whether this node was given drives. It then writes to the others' even if its own have failed.
+    pub(crate) fn has_drives(&self) -> bool {
+        self.has_drives
+    }
+
     /// Whether this node was given no drives, or none of them can be opened or works.
     pub(crate) fn is_driveless(&self) -> bool {
         self.holder.is_open() && self.holder.drives().is_none_or(Drives::have_all_failed)
