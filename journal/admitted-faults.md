@@ -21,7 +21,7 @@ Each is described as it was then, and some rows overlap.
 | concurrent-revocations-lose-one | Where the authority's directory cannot be locked, as on some network file systems, concurrent `certs --revoke` commands all succeed without a warning and leave some of the certificates off the list | open | `concurrent-revocations-lose-one` |
 | engines-of-one-name-mix-ranks | Two engines on a host that are given one `engine=` name, or two unnamed ones in one process with complementary ranks, can store a block that neither wrote | open | [Fixed](bugs/engines-of-one-name-mix-ranks.md) once both have connected all ranks. The rest is `half-engines-of-one-name-mix-ranks` |
 | local-hit-serves-rot | A block that rots in memory is served to local engines unless they pass `verify`, until the scrubber finds it within hours, although we promise a matching checksum for every resolve | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
-| engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | `engine-can-rewrite-others-blocks` |
+| engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | Hits are now checked. A change under a view is `engine-can-rewrite-others-blocks` |
 | refused-peer-seems-dead | A host whose connections a firewall resets, and which the few hosts that are asked to relay cannot reach, seems dead, which costs misses or a takeover | open | `refused-peer-seems-dead` |
 | full-drives-keep-stripes-wide | With one of four hosts out and drives over half full, which is their steady state, losing another host loses cached sessions | open | `full-drives-keep-stripes-wide` |
 | failed-drive-without-room | If a drive fails and nothing has room for its fragments, losing a host then loses cached sessions (43 of 66) | open | `failed-drive-without-room` |
