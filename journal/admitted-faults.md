@@ -55,7 +55,7 @@ Each is described as it was then, and some rows overlap.
 | two-rack-takeover-waits-for-copy | With two racks, a large shard whose owner fails waits for a copy of its state | open | `a_takeover_in_one_of_two_racks_waits_for_no_copy` |
 | split-blocks-control-thread | A split still passes over all of a shard's sessions at once, the kind of pass that with a million sessions outlasted the node's leases and cost it its other shards | not yet tried |  |
 | rot-makes-append-full | If memory rots in a session that takes over half of it, storing that session again keeps getting `Full`; the cause is untraced | open | `rot-makes-append-full` |
-| frozen-publisher-blocks-repeat | A publisher that freezes keeps its placement group's lock for 120 s, during which a repeat of that publish fails as `Unavailable` | not yet tried |  |
+| frozen-publisher-blocks-repeat | A publisher that freezes keeps its placement group's lock for 120 s, during which a repeat of that publish fails as `Unavailable` | fixed | `a_repeat_passes_a_frozen_publisher_which_then_ends_well_too` |
 | hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried |  |
 | two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | not yet tried |  |
 | multiconnector-drops-handshake | `MultiConnector` passes on only its first child's handshake, so ours and NIXL's cannot both be its children (by reading), and a decoder of another namespace then waits out `timeout` for each request | not yet tried |  |

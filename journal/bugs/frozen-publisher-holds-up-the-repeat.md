@@ -8,6 +8,6 @@
 
 **Fix.** Once the order that has the lock has had no bytes for 1 s, those behind it report no progress. To another node they send `Waiting`, a new message, so that they are not taken for silent. They still end when their own publisher leaves.
 
-**Test.** `a_publish_that_waits_behind_a_frozen_publisher_ends_by_its_timeout`, through the same node and through another.
+**Test.** `a_repeat_behind_a_silent_publisher_ends_by_its_timeout_or_passes_it`, through the same node and through another.
 
 **Cost.** Such a repeat now fails with `Unavailable`, where it used to succeed after two minutes. It succeeds once the first publisher has ended or been given up.

@@ -250,7 +250,17 @@ impl Session {
     /// Any change, for a caller that can be interrupted after it. The handle advances only once that has accepted it.
     pub async fn commit(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Committed> {
         self.client.check_state(blocks.len())?;
-        self.send(position, Unsent::new(self.shared.id.namespace.clone(), self.client.part, blocks)?).await
+        let unsent = Unsent::new(self.shared.id.namespace.clone(), self.client.part, blocks)?;
+        let Position::Replacing(at) = position else { return self.send(position, unsent).await };
+        let deadline = self.client.deadline();
+        let needs_cut = || deadline.bound("asking for the cause", Box::pin(self.needs_cut(at, &unsent)));
+        match Box::pin(self.send(position, unsent.clone())).await {
+            Err(Error::Full(_)) if needs_cut().await == Ok(true) => Err(Error::Full(format!(
+                "the new blocks can never fit beside those that they replace: truncate the session to {at} blocks, \
+                 and then append them"
+            ))),
+            outcome => outcome,
+        }
     }
 
     async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
@@ -309,8 +319,13 @@ impl Session {
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })
     }
 
+    /// Whether the blocks from `at` on are what keeps `unsent` out for ever.
+    pub(crate) async fn needs_cut(&self, at: u32, unsent: &Unsent) -> bool {
+        at < self.len() && self.overlap(at, unsent, self.client.deadline()).await.is_ok_and(|it| it.needs_cut)
+    }
+
     /// How `unsent` would lie over the blocks from `at` on. A rank has only a part of each, and so cannot tell.
-    pub(crate) async fn overlap(&self, at: u32, unsent: &Unsent, deadline: Deadline) -> Result<Overlap> {
+    async fn overlap(&self, at: u32, unsent: &Unsent, deadline: Deadline) -> Result<Overlap> {
         let (session, blocks, state) = (self.shared.id.clone(), unsent.outline(), self.client.state);
         if blocks.is_empty() || self.client.part != Part::WHOLE {
             return Ok(Overlap::default());

@@ -161,6 +161,7 @@ impl Client {
             manifest: manifest_of(shards)?.map(|it| it.encode()).unwrap_or_default().into(),
             writer,
             patches,
+            timeout: self.timeout(),
         };
 
         let mut confirmed = false;

@@ -376,34 +376,33 @@ impl Turn {
         blocks.extend_from_slice(new);
         let found = self.state.lock().by_keys.as_ref().map(|(_, found)| found.clone()).unwrap_or_default();
         let unsent = |blocks| Unsent::new(self.id.namespace.clone(), self.cache.client.part, blocks);
-        let send = |unsent| session.send(Position::Replacing(at - rejoining as u32), unsent);
+        let (from, copied) = (at - rejoining as u32, unsent(blocks)?.copied_from(found.clone(), rejoining));
+        let send = async |new: Unsent| match session.send(Position::Replacing(from), new.clone()).await {
+            Err(Error::Full(_)) if Box::pin(session.needs_cut(from, &copied)).await => {
+                Box::pin(Self::cut_first(session, from, new)).await
+            }
+            outcome => outcome,
+        };
         let append = async {
             // A rank cannot tell from a copy of its own part whether the original has rotted.
             // Recovered blocks keep their chunks, which are on the drives already.
             let may_copy = self.cache.client.part == Part::WHOLE && !found.iter().any(Blocks::is_recovered);
-            if rejoining == 0 || may_copy {
-                match send(unsent(blocks)?.copied_from(found.clone(), rejoining)).await {
-                    // The originals are pinned, so there may never be room for their copies.
-                    Err(Error::Full(_)) if rejoining > 0 => {}
-                    Err(full @ Error::Full(_)) => {
-                        return Box::pin(self.cut_first(session, at, unsent(new.to_vec())?, full)).await;
-                    }
+            // Room for a copy would be made at the cost of other sessions.
+            if rejoining > 0 {
+                match Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await {
+                    // A view outlasts the node's restart.
+                    Err(Error::Miss(_)) if may_copy => {}
                     outcome => return outcome,
                 }
             }
-            Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await
+            send(copied.clone()).await
         };
         let committed = self.cache.unless_down(self.cache.gives_up(&self.id), append).await?;
         Ok(committed.map(|committed| committed.accept().split_off(rejoining)))
     }
 
-    /// Replaces in two commits, if the blocks that go are what keeps the new ones out for ever. Otherwise it stays `full`.
-    async fn cut_first(&self, session: &Session, at: u32, new: Unsent, full: Error) -> Result<Committed> {
-        if at >= session.len()
-            || !session.overlap(at, &new, self.cache.client.deadline()).await.is_ok_and(|it| it.needs_cut)
-        {
-            return Err(full);
-        }
+    /// Replaces in two commits.
+    async fn cut_first(session: &Session, at: u32, new: Unsent) -> Result<Committed> {
         session.truncate(at).await?;
         // No error may say any more that nothing was changed.
         let doubt =

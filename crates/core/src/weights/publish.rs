@@ -5,6 +5,7 @@
 //! node's [`Step`]s. Both travel in [`crate::frame`]s.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct Offer {
     pub writer: Option<Writer>,
     /// What the node may ask for in place of some shards.
     pub patches: Vec<OfferedPatch>,
+    /// How long the publisher waits for its source, and so may fall silent.
+    pub timeout: Duration,
 }
 
 /// A [patch](super::patch) that a publisher has made.

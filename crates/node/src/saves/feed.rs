@@ -1,11 +1,13 @@
 //! The node's end of a publisher's connection, which the placement groups of one publish share. Everything here blocks.
 
+use std::cell::{Cell, RefCell};
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -15,15 +17,17 @@ use tensorkeel_core::weights::{Blob, CHUNK_BYTES, Upload};
 use tensorkeel_core::{Protocol, Result, frame};
 
 use super::disk::each_chunk;
-use super::order::Asker;
+use super::order::{Asker, SUPPLY_PAUSE};
 
-/// A publisher that is silent for this long is given up, and its upload left open.
+/// A publisher that is silent for this long, and for its own timeout in the middle of a blob, is given up, and its upload left open.
 const PUBLISHER_STALL: Duration = Duration::from_secs(120);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A connected publisher. Clones share it.
 #[derive(Clone)]
-pub(super) struct Feed(Arc<Shared>);
+pub(super) struct Feed(Arc<Shared>, HasPaused);
+
+type HasPaused = Arc<AtomicBool>;
 
 struct Shared {
     line: Mutex<Line>,
@@ -32,25 +36,28 @@ struct Shared {
     copies: AtomicU64,
     broken: AtomicBool,
     /// The node supplies it, since one of several writers does not know it.
-    manifest: OnceLock<(Blob, Vec<u8>)>,
+    manifest: OnceLock<(Blob, Bytes)>,
 }
 
 struct Line {
     socket: UnixStream,
     protocol: Protocol,
     reported: Instant,
+    patience: Duration,
+    /// What the publisher has been asked for, and has yet to send.
+    owed_bytes: u64,
 }
 
 impl Feed {
     /// Reads the publisher's offer.
     pub(super) fn accept(socket: UnixStream) -> io::Result<(Self, Offer)> {
         socket.set_nonblocking(false)?;
-        socket.set_read_timeout(Some(PUBLISHER_STALL))?;
         socket.set_write_timeout(Some(PUBLISHER_STALL))?;
-        let mut line = Line { socket, protocol: Protocol::NEWEST, reported: Instant::now() };
+        let mut line = Line::new(socket);
         let body = line.read_frame()?;
         line.protocol = frame::first(&body).map_err(io::Error::other)?;
-        let offer = line.protocol.decode(&body).map_err(io::Error::other)?;
+        let offer: Offer = line.protocol.decode(&body).map_err(io::Error::other)?;
+        line.patience = line.patience.max(offer.timeout);
         let shared = Shared {
             line: Mutex::new(line),
             done_bytes: 0.into(),
@@ -58,12 +65,28 @@ impl Feed {
             broken: false.into(),
             manifest: OnceLock::new(),
         };
-        Ok((Self(Arc::new(shared)), offer))
+        Ok((Self(Arc::new(shared), Arc::default()), offer))
     }
 
-    /// Keeps the version's encoded manifest for the holders, and returns its blob.
-    pub(super) fn keep_manifest(&self, bytes: Vec<u8>) -> Blob {
-        self.0.manifest.get_or_init(|| (Blob::of(&bytes), bytes)).0
+    /// The same, with a [`Self::has_paused`] of its own.
+    pub(super) fn for_one_order(&self) -> Self {
+        Self(self.0.clone(), Arc::default())
+    }
+
+    /// Whether the publisher has kept the order waiting for bytes. It does not block.
+    pub(super) fn has_paused(&self) -> bool {
+        self.1.load(Ordering::Relaxed)
+    }
+
+    /// Waits until the publisher has sent the rest of a blob that nobody wants any more.
+    pub(super) fn catch_up(&self) -> io::Result<()> {
+        self.checked(self.0.line.lock().catch_up(&mut || Ok(())))
+    }
+
+    /// Keeps the version's encoded manifest for the holders, unless it has it, and returns its blob.
+    pub(super) fn keep_manifest(&self, encode: impl FnOnce() -> Bytes) -> Blob {
+        let named = |bytes: Bytes| (Blob::of(&bytes), bytes);
+        self.0.manifest.get_or_init(|| named(encode())).0
     }
 
     /// The publisher is told the mean progress of so many copies.
@@ -88,6 +111,7 @@ impl Feed {
 
     /// Waits for the publisher's word that the version may become visible.
     pub(super) fn confirm(&self) -> io::Result<()> {
+        self.catch_up()?;
         let mut line = self.0.line.lock();
         self.checked(line.send(&Step::Confirm).and_then(|()| line.receive()))
     }
@@ -95,7 +119,9 @@ impl Feed {
     /// Has the last word. Orders that are still under way end at their next step.
     pub(super) fn finish(&self, outcome: Result<Upload>) -> io::Result<()> {
         self.0.broken.store(true, Ordering::Relaxed);
-        self.0.line.lock().send(&Step::Done(outcome))
+        let mut line = self.0.line.lock();
+        line.send(&Step::Done(outcome))?;
+        line.catch_up(&mut || Ok(()))
     }
 
     fn checked(&self, outcome: io::Result<()>) -> io::Result<()> {
@@ -123,27 +149,84 @@ impl Asker for Feed {
     }
 
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-        let mut line = self.0.line.lock();
         self.checked(Ok(()))?;
         if let Some((_, manifest)) = self.0.manifest.get().filter(|(it, _)| *it == blob) {
             return manifest.chunks(CHUNK_BYTES).try_for_each(sink);
         }
-        self.checked(line.send(&Step::Send(blob)))?;
-        // Even if the sink fails, all of the blob is read, so that the connection stays in step.
-        let mut sunk = Ok(());
-        let pass_on = |chunk: &[u8]| {
-            self.0.done_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
-            if sunk.is_ok() {
-                sunk = sink(chunk);
-            }
-            Ok(())
+        let (sink, has_sink_failed) = (RefCell::new(sink), Cell::new(false));
+        let pass_on = |bytes: &[u8]| sink.borrow_mut()(bytes).inspect_err(|_| has_sink_failed.set(true));
+        let mut pause = || {
+            self.1.store(true, Ordering::Relaxed);
+            pass_on(&[])
         };
-        self.checked(each_chunk(blob, |_, chunk| line.socket.read_exact(chunk), pass_on))?;
-        sunk
+        let mut line = loop {
+            match self.0.line.try_lock_for(SUPPLY_PAUSE) {
+                Some(line) => break line,
+                None => pause()?,
+            }
+        };
+        self.checked(Ok(()))?;
+        let supplied = line.catch_up(&mut pause).and_then(|()| {
+            line.send(&Step::Send(blob))?;
+            line.owed_bytes = blob.len;
+            let count = |chunk: &[u8]| {
+                self.0.done_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+                pass_on(chunk)
+            };
+            each_chunk(blob, |_, chunk| line.read_owed(chunk, &mut pause), count)
+        });
+        if has_sink_failed.get() { supplied } else { self.checked(supplied) }
     }
 }
 
 impl Line {
+    fn new(socket: UnixStream) -> Self {
+        Self {
+            socket,
+            protocol: Protocol::NEWEST,
+            reported: Instant::now(),
+            patience: PUBLISHER_STALL,
+            owed_bytes: 0,
+        }
+    }
+
+    /// Discards what is owed, so that the connection stays in step.
+    fn catch_up(&mut self, pause: &mut dyn FnMut() -> io::Result<()>) -> io::Result<()> {
+        while self.owed_bytes > 0 {
+            self.read_owed(&mut vec![0; self.owed_bytes.min(CHUNK_BYTES as u64) as usize], pause)?;
+        }
+        Ok(())
+    }
+
+    /// Fills `bytes`, and calls `pause` after each [`SUPPLY_PAUSE`] that this takes.
+    fn read_owed(
+        &mut self,
+        mut bytes: &mut [u8],
+        pause: &mut dyn FnMut() -> io::Result<()>,
+    ) -> io::Result<()> {
+        use io::ErrorKind::{Interrupted, TimedOut, UnexpectedEof, WouldBlock};
+        self.socket.set_read_timeout(Some(SUPPLY_PAUSE))?;
+        let (mut heard, mut paused) = (Instant::now(), Instant::now());
+        while !bytes.is_empty() {
+            if paused.elapsed() >= SUPPLY_PAUSE {
+                paused = Instant::now();
+                pause()?;
+            }
+            match self.socket.read(bytes) {
+                Ok(0) => return Err(UnexpectedEof.into()),
+                Ok(len) => {
+                    self.owed_bytes -= len as u64;
+                    (bytes, heard) = (&mut bytes[len..], Instant::now());
+                }
+                Err(error)
+                    if matches!(error.kind(), WouldBlock | TimedOut) && heard.elapsed() < self.patience => {}
+                Err(error) if error.kind() == Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     fn is_hung_up(&self) -> bool {
         let mut hang_up = [PollFd::new(&self.socket, PollFlags::RDHUP)];
         retry_on_intr(|| poll(&mut hang_up, Some(&Timespec::default()))) != Ok(0)
@@ -167,6 +250,7 @@ impl Line {
     }
 
     fn read_frame(&mut self) -> io::Result<Vec<u8>> {
+        self.socket.set_read_timeout(Some(PUBLISHER_STALL))?;
         let mut header = [0; frame::HEADER_BYTES];
         self.socket.read_exact(&mut header)?;
         let mut body = vec![0; frame::body_len(header, MAX_FRAME_BYTES).map_err(io::Error::other)?];
@@ -182,7 +266,7 @@ mod tests {
     fn progress_does_not_wait_for_a_publisher_that_reads_nothing() {
         let (socket, _frozen) = UnixStream::pair().unwrap();
         socket.set_write_timeout(Some(PROGRESS_INTERVAL)).unwrap();
-        let line = Line { socket, protocol: Protocol::NEWEST, reported: Instant::now() };
+        let line = Line::new(socket);
         let shared = Shared {
             copies: 1.into(),
             line: Mutex::new(line),
@@ -190,7 +274,7 @@ mod tests {
             broken: false.into(),
             manifest: OnceLock::new(),
         };
-        let mut feed = Feed(Arc::new(shared));
+        let mut feed = Feed(Arc::new(shared), Arc::default());
 
         for _ in 0..100_000 {
             feed.0.line.lock().reported = Instant::now() - PROGRESS_INTERVAL;

@@ -19,6 +19,8 @@ use tokio::time::{Instant, timeout_at};
 const RACES: usize = 16;
 /// The same for an edit, which races with every publisher of its model.
 const EDIT_RACES: u32 = 64;
+/// The shortest pause between two looks for another's edit.
+const MIN_BACKOFF: Duration = Duration::from_millis(2);
 /// The longest pause after a lost race.
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a lookup that has an answer from memory waits for each of etcd's, however earlier lookups have fared.
@@ -117,6 +119,23 @@ impl Models {
                 Ok(located)
             }
             outcome => outcome,
+        }
+    }
+
+    /// Waits until somebody else has applied `edit`, and returns the record. It fails once the edit would.
+    pub(super) async fn await_edit(
+        &self,
+        name: &ModelName,
+        edit: impl Fn() -> Result<Edit>,
+    ) -> Result<Model> {
+        let began = Instant::now();
+        loop {
+            let (model, edit) = (self.read(name).await?, edit()?);
+            self.check_name(name, &model, &edit).await?;
+            if edit.apply(name, &model)?.is_none() {
+                return Ok(model);
+            }
+            tokio::time::sleep((began.elapsed() / 2).clamp(MIN_BACKOFF, MAX_BACKOFF)).await;
         }
     }
 

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::{Blob, Delta, PlacementGroupId};
+
+/// How often a supply that has no bytes says that it goes on.
+pub(super) const SUPPLY_PAUSE: Duration = Duration::from_secs(1);
 
 /// An order to hold a placement group.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -47,7 +51,7 @@ pub(super) trait Asker {
         Ok(())
     }
 
-    /// Passes the bytes of `blob` to `sink`.
+    /// Passes the bytes of `blob` to `sink`, by chunks. Each [`SUPPLY_PAUSE`] without one, it passes no bytes.
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
 }
 

@@ -4,7 +4,7 @@
 //! copies that count. So a first attempt, a resumed one, a repeat of a finished one and two at once are all the
 //! same code, and a holder that fails or restarts along the way costs one more round.
 //!
-//! Several writers first agree on the manifest. Each then saves only its share of the same upload, and any may commit it.
+//! Several writers first agree on the manifest. The first begins the upload, each saves its share, and any may commit it.
 //! None succeeds before the holders of every share have shown their files, even if the record says that it is saved.
 
 use std::cell::RefCell;
@@ -100,13 +100,13 @@ async fn publish(
     seats: &Seats,
     seat: OwnedSemaphorePermit,
 ) -> Result<Upload> {
-    let Offer { protocol, model, version, manifest, writer, patches } = offer;
+    let Offer { protocol, model, version, manifest, writer, patches, .. } = offer;
     if !Protocols::OURS.contains(protocol) {
         return Err(Error::Invalid(format!("the node speaks {}, not {}", Protocols::OURS, protocol.0)));
     }
     let (is_empty, manifest) = (manifest.is_empty(), blocking(move || Manifest::decode(&manifest)).await);
     let Some(writer) = writer else {
-        let share = Share { manifest: manifest?, others: BTreeSet::new() };
+        let share = Share { manifest: manifest?.into(), others: BTreeSet::new() };
         return Publish::begin(saves, feed, &model, &version, share, (0, 1), patches)
             .await?
             .finish(None)
@@ -122,7 +122,7 @@ async fn publish(
         ((writer.index, writer.count), if is_empty { Vec::new() } else { manifest?.shards().to_vec() });
     writer.check()?;
     let part = Part { model, version, writer, shards, done_bytes: 0 };
-    let share = saves.writers.meet(saves, &part, feed.clone()).await?;
+    let (share, _agreement) = saves.writers.meet(saves, &part, feed.clone()).await?;
     let begin = Publish::begin(saves, feed.clone(), &part.model, &part.version, share, place, patches);
     tokio::select! {
         outcome = async { begin.await?.finish(Some(&seats.working)).await } => outcome,
@@ -170,7 +170,8 @@ impl<'a> Publish<'a> {
         patches: Vec<OfferedPatch>,
     ) -> Result<Self> {
         let keeper = feed.clone();
-        let (blob, share) = blocking(move || (keeper.keep_manifest(share.manifest.encode()), share)).await;
+        let (blob, share) =
+            blocking(move || (keeper.keep_manifest(|| share.manifest.encode().into()), share)).await;
         let hosts = saves.hosts(&BTreeSet::new());
         let copies = hosts.copies();
         feed.expect_copies(copies);
@@ -197,7 +198,11 @@ impl<'a> Publish<'a> {
                 state: UploadState::Open,
             }))
         };
-        let mut model = saves.models.edit(name, intent, &[]).await.map_err(invisible)?.unwrap_or_default();
+        // To begin is to abandon other contents. If each writer did, two attempts could end each other.
+        let mut model = match place.0 {
+            0 => saves.models.edit(name, intent, &[]).await.map_err(invisible)?.unwrap_or_default(),
+            _ => saves.models.await_edit(name, intent).await?,
+        };
         let upload = model.versions.remove(version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
@@ -359,7 +364,12 @@ impl<'a> Publish<'a> {
             order
                 .sources
                 .retain(|id| !matches!(self.refusals.borrow().get(id), Some((_, Refusal::Silent(_)))));
-            let receipt = self.saves.ask(holder.id, order, self.feed.clone()).await;
+            let feed = self.feed.for_one_order();
+            let receipt = self.saves.ask(holder.id, order, feed.clone()).await;
+            let has_paused = feed.has_paused();
+            if matches!(receipt, Err(Refusal::Silent(_))) {
+                blocking(move || feed.catch_up()).await.map_err(|_| publisher_left())?;
+            }
             if self.feed.is_broken() {
                 return Err(publisher_left());
             }
@@ -403,6 +413,8 @@ impl<'a> Publish<'a> {
                 {
                     return Err(self.changed(blob));
                 }
+                // The holder has made way for another order, and is not to blame.
+                Err(Refusal::Silent(_)) if has_paused => return Ok(false),
                 Err(refusal) => {
                     self.shun(holder, refusal);
                     return Ok(false);

@@ -21,6 +21,8 @@ use super::wire;
 
 /// How often a replica writer that waits for a lock or for space looks again.
 const LOCK_WAIT: Duration = Duration::from_millis(20);
+/// After so many pauses in a row, a supply makes way for whoever wants its placement group.
+const MAX_PAUSES: u32 = 3;
 
 /// This node's disk and its way to the others'.
 #[derive(Clone)]
@@ -249,7 +251,14 @@ impl Asker for FromDisk<'_> {
 
 fn take_supply(lock: &mut PlacementGroupLock, blob: Blob, asker: &mut dyn Asker) -> Result<bool, Refusal> {
     let mut writer = lock.writer(blob);
+    let mut pauses = 0;
     let mut sink = |bytes: &[u8]| {
+        if bytes.is_empty() {
+            pauses += 1;
+            let makes_way = pauses >= MAX_PAUSES && lock.is_wanted();
+            return if makes_way { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) };
+        }
+        pauses = 0;
         writer.write(bytes);
         lock.note_awaiting_supply(true);
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! Bytes travel bare, and their receiver checks them against the hash that it was told to expect.
 
+use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -49,7 +50,7 @@ pub(super) enum Order {
 #[derive(Serialize, Deserialize)]
 enum Report {
     Advanced(u64),
-    /// Answered by the blob's bytes.
+    /// Answered by the blob's chunks. Each follows a `true`, and a `false` says that the asker still waits for it.
     Want(Blob),
     Done(Result<(), Refusal>),
     /// A sign of life that is no progress.
@@ -142,7 +143,11 @@ pub(super) fn keep(
                 Report::Advanced(bytes) => asker.advanced(bytes)?,
                 Report::Waiting => asker.waiting()?,
                 Report::Want(blob) if order.blobs.contains(&blob) => {
-                    asker.supply(blob, &mut |bytes| stream.write_all(bytes, PAYLOAD))?;
+                    asker.supply(blob, &mut |bytes| match bytes {
+                        [] if blob.len == 0 => Ok(()),
+                        [] => stream.send(&false, FRAMES),
+                        _ => stream.send(&true, PAYLOAD).and_then(|()| stream.write_all(bytes, PAYLOAD)),
+                    })?;
                 }
                 Report::Want(_) => return Err(io::ErrorKind::InvalidData.into()),
                 Report::Done(outcome) => return Ok(outcome),
@@ -223,7 +228,14 @@ impl Asker for Remote<'_> {
 
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
         self.stream.send(&Report::Want(blob), FRAMES)?;
-        receive_blob(self.stream, blob, sink)
+        let sink = RefCell::new(sink);
+        let read = |_, chunk: &mut [u8]| {
+            while !chunk.is_empty() && !self.stream.receive::<bool>(PAYLOAD)? {
+                sink.borrow_mut()(&[])?;
+            }
+            self.stream.read_exact(chunk, PAYLOAD)
+        };
+        each_chunk(blob, read, |chunk| sink.borrow_mut()(chunk))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Keeps the shards that are in use in memory. When its last [`Hold`] ends, a shard is left to the store as a spare.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -22,6 +22,17 @@ pub(super) struct Holds {
     /// The shards for which somebody is waiting for memory.
     reserving: RefCell<HashSet<Blob>>,
     reserved: Notify,
+    loans: RefCell<Vec<Weak<Loan>>>,
+    repaid: Notify,
+}
+
+/// Keeps shards that only save a load some time, until their memory is needed.
+pub(super) struct Loan {
+    holds: Rc<Holds>,
+    topic: Topic,
+    hold: Cell<Option<Hold>>,
+    /// It waits for no memory any more, and so ends by itself.
+    is_in_use: Cell<bool>,
 }
 
 /// Makes others who want these shards wait, instead of making room for them once more.
@@ -39,8 +50,8 @@ pub(super) struct Hold {
 
 impl Holds {
     pub(super) fn new(cache: Arc<WeightCache>, memory: Rc<Memory>) -> Rc<Self> {
-        let (idle, reserving, reserved) = Default::default();
-        Rc::new(Self { cache, memory, idle, reserving, reserved })
+        let (idle, reserving, reserved, loans, repaid) = Default::default();
+        Rc::new(Self { cache, memory, idle, reserving, reserved, loans, repaid })
     }
 
     /// Holds all of `blobs` or none, and reserves memory for those that are new. The hold keeps their order.
@@ -73,6 +84,48 @@ impl Holds {
         Ok(self.hold_residents(topic, residents.collect()))
     }
 
+    /// Lends those of `blobs` that are here.
+    pub(super) fn lend(self: &Rc<Self>, topic: Topic, blobs: impl Iterator<Item = Blob>) -> Rc<Loan> {
+        let loan = Rc::new(Loan { holds: self.clone(), topic, hold: None.into(), is_in_use: false.into() });
+        loan.keep(blobs);
+        self.loans.borrow_mut().push(Rc::downgrade(&loan));
+        loan
+    }
+
+    /// Waits for the loans that are in use, while `blobs` would be refused or would cost an only copy.
+    pub(super) async fn await_loans(&self, blobs: &[Blob], until: Instant) {
+        while self.loans().iter().any(|it| it.is_in_use.get())
+            && self.lacks_room_for(blobs)
+            && timeout_at(until, self.repaid.notified()).await.is_ok()
+        {}
+    }
+
+    /// Leaves what is lent to the store, if `blobs` would otherwise be refused or would cost an only copy.
+    pub(super) fn recall_loans(&self, blobs: &[Blob]) {
+        for loan in self.loans().iter().take_while(|_| self.lacks_room_for(blobs)) {
+            loan.hold.take();
+        }
+    }
+
+    /// Refuses `blobs` if no eviction could make room for them.
+    pub(super) fn check_fit<'a>(&self, blobs: impl IntoIterator<Item = &'a Blob>) -> Result<()> {
+        self.check_capacity(self.unheld_bytes(blobs))
+    }
+
+    fn loans(&self) -> Vec<Rc<Loan>> {
+        self.loans.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn lacks_room_for(&self, blobs: &[Blob]) -> bool {
+        blobs.iter().any(|it| self.cache.get(it).is_none())
+            && !self.memory.has_room_for(self.unheld_bytes(blobs))
+    }
+
+    fn unheld_bytes<'a>(&self, blobs: impl IntoIterator<Item = &'a Blob>) -> u64 {
+        let unheld = blobs.into_iter().filter(|blob| self.cache.get(blob).is_none_or(|it| !it.is_held()));
+        HashSet::from_iter(unheld).into_iter().map(|blob| blob.len).sum()
+    }
+
     fn check_capacity(&self, wanted_bytes: u64) -> Result<()> {
         let (capacity_bytes, held_bytes) =
             (self.memory.arena().usage().capacity_bytes, self.memory.held_weight_bytes.get());
@@ -91,6 +144,26 @@ impl Holds {
             self.memory.held_weight_bytes.update(|bytes| bytes + resident.blob.len);
         }
         Hold { holds: self.clone(), topic, residents }
+    }
+}
+
+impl Loan {
+    /// Keeps those of `blobs` that are still here, for work that begins now.
+    pub(super) fn put_to_use(&self, blobs: impl Iterator<Item = Blob>) {
+        self.keep(blobs);
+        self.is_in_use.set(true);
+    }
+
+    fn keep(&self, blobs: impl Iterator<Item = Blob>) {
+        let residents = blobs.filter_map(|blob| self.holds.cache.get(&blob)).collect();
+        self.hold.set(Some(self.holds.hold_residents(self.topic, residents)));
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.holds.loans.borrow_mut().retain(|it| it.strong_count() > 0);
+        self.holds.repaid.notify_waiters();
     }
 }
 

@@ -187,7 +187,8 @@ impl Weights {
         Ok(match request {
             WeightsRequest::Open(selection) => self.open(&selection, deadline).await?.pin(engine)?,
             WeightsRequest::OpenUpcoming(selection) => {
-                let (located, begun) = upcoming::wait_for(self, &selection, deadline).await?;
+                let (located, begun) =
+                    upcoming::wait_for(self, engine.presence(), &selection, deadline).await?;
                 self.open_located(&selection, located, begun, deadline).await?.pin(engine)?
             }
             WeightsRequest::StillOpen(model, version) => {

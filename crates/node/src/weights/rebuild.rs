@@ -20,18 +20,19 @@ use tokio::time::Instant;
 use super::Weights;
 use super::cache::Resident;
 use super::feed::{CONTENDED_RETRY, MAX_LANES};
-use super::holds::Hold;
+use super::holds::Loan;
 use super::spread::{Cargo, STALL, arrival};
 
 /// The shards of one load that can be rebuilt.
 pub(super) struct Rebuild {
     jobs: Vec<Job>,
-    /// One for each job. A base that nobody uses would be the first thing to be evicted for its successor.
-    bases: Hold,
+    /// A base that nobody uses would be the first thing to be evicted for its successor.
+    bases: Rc<Loan>,
 }
 
 struct Job {
     shard: Blob,
+    base: Blob,
     patches: Vec<Blob>,
 }
 
@@ -48,28 +49,37 @@ impl Rebuild {
                 forms().find_map(|(done, form)| Some((done, complete(form)?))).or_else(|| {
                     forms().find_map(|(done, form)| Some((done, arriving(form).filter(|_| form != shard)?)))
                 })?;
-            Some((Job { shard, patches: delta.patches().skip(done).collect() }, base))
+            Some(Job { shard, base: base.blob, patches: delta.patches().skip(done).collect() })
         };
-        let (jobs, bases): (Vec<_>, _) = wanted.iter().filter_map(job).unzip();
+        let jobs = Vec::from_iter(wanted.iter().filter_map(job));
         // No fan-out has this topic, so no relay waits for a base.
-        let hold = || weights.holds.hold_residents(Cargo::Patches.topic(located, &[]), bases);
-        (!jobs.is_empty()).then(|| Self { jobs, bases: hold() })
+        let bases = weights.holds.lend(Cargo::Patches.topic(located, &[]), jobs.iter().map(|job| job.base));
+        (!jobs.is_empty()).then_some(Self { jobs, bases })
     }
 
     /// Ends once all shards have been tried, or no patch arrives any more. The caller holds the shards.
     pub(super) async fn run(self, weights: Rc<Weights>, located: Located) {
-        let is_due = |(job, _): &(&Job, _)| weights.cache.get(&job.shard).is_some_and(|it| !it.is_complete());
-        let mut jobs = Vec::from_iter(self.jobs.iter().zip(&self.bases.residents).filter(is_due));
-        jobs.sort_by_key(|(_, base)| !base.is_complete());
-        let needed = BTreeSet::from_iter(jobs.iter().flat_map(|(job, _)| &job.patches));
+        let is_whole = |blob| weights.cache.get(blob).map(|it| it.is_complete());
+        let due = self
+            .jobs
+            .iter()
+            .filter(|job| is_whole(&job.shard) == Some(false) && is_whole(&job.base).is_some());
+        let mut jobs = Vec::from_iter(due);
+        if jobs.is_empty() {
+            return;
+        }
+        jobs.sort_by_cached_key(|job| is_whole(&job.base) != Some(true));
+        let needed = BTreeSet::from_iter(jobs.iter().flat_map(|job| &job.patches));
         let all = Vec::from_iter(located.deltas().flat_map(Delta::patches));
         let wanted = (0..).zip(&all).filter(|(_, patch)| needed.contains(patch)).map(|(at, _)| at).collect();
         let spread = weights.spread(Cargo::Patches, &located, all);
         let Ok(load) = spread.load(&located, wanted, Instant::now() + STALL).await else { return };
-        let rebuild = async |(job, base): (&Job, &Arc<Resident>)| {
+        self.bases.put_to_use(jobs.iter().map(|job| job.base));
+        let rebuild = async |job: &Job| {
             let patches = Option::<Vec<_>>::from_iter(job.patches.iter().map(|it| weights.cache.get(it)))?;
-            let (shard, base) = (weights.cache.get(&job.shard)?, base.clone());
+            let shard = weights.cache.get(&job.shard)?;
             load.arrival_of(&patches).await?;
+            let Some(base) = weights.cache.get(&job.base) else { return Some(()) };
             // The base's load may have other shards to bring first.
             arrival(&base, || weights.cache.loaded_bytes_beside(&base)).await?;
             if let Err(error) = spawn_blocking(move || apply(&base, &patches, &shard)).await.ok()? {

@@ -185,15 +185,16 @@ impl Spread {
         deadline: Instant,
     ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
-        let mut rebuild =
-            Rebuild::plan(&self.weights, located, &blobs).filter(|_| self.cargo != Cargo::Patches);
-        let hold = loop {
-            match self.weights.holds.hold(self.topic, &blobs, deadline).await {
-                // They may fit in the place of their bases.
-                Err(Error::Full(_)) if rebuild.take().is_some() => {}
-                hold => break hold?,
-            }
-        };
+        let rebuild = Rebuild::plan(&self.weights, located, &blobs).filter(|_| self.cargo != Cargo::Patches);
+        let holds = &self.weights.holds;
+        if self.cargo != Cargo::Patches {
+            holds
+                .await_loans(&blobs, deadline - deadline.saturating_duration_since(Instant::now()) / 2)
+                .await;
+        }
+        // They may fit in the place of their own bases, or of another load's.
+        holds.recall_loans(&blobs);
+        let hold = holds.hold(self.topic, &blobs, deadline).await?;
         let name = (located.upload.model.clone(), located.upload.version.clone());
         let want = Rc::new(Want {
             name,

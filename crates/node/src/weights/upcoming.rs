@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::spread::{Cargo, Load, STALL};
 use super::{Weights, select};
+use crate::engines::Presence;
 use crate::saves::{News, SIGN_UP_PERIOD};
 
 /// The calls that wait for versions.
@@ -25,20 +26,22 @@ pub(super) struct Upcoming(RefCell<Vec<Weak<Waiter>>>);
 
 struct Waiter {
     selection: Selection,
+    engine: Presence,
     is_saved: Notify,
     /// The manifest of the upload that was shown last, and the shards that are wanted of it.
     manifest: RefCell<Option<(Load, Rc<BTreeSet<Blob>>)>>,
     loads: RefCell<BTreeMap<PlacementGroupId, Load>>,
 }
 
-/// Waits until the version is saved. Returns it with the loads that have begun meanwhile.
+/// Waits until the version is saved, or `engine` has gone. Returns it with the loads that have begun meanwhile.
 pub(super) async fn wait_for(
     weights: &Weights,
+    engine: Presence,
     selection: &Selection,
     deadline: Instant,
 ) -> Result<(Located, Vec<Load>)> {
     let (is_saved, manifest, loads) = Default::default();
-    let waiter = Rc::new(Waiter { selection: selection.clone(), is_saved, manifest, loads });
+    let waiter = Rc::new(Waiter { selection: selection.clone(), engine, is_saved, manifest, loads });
     weights.upcoming.0.borrow_mut().retain(|waiter| waiter.strong_count() > 0);
     weights.upcoming.0.borrow_mut().push(Rc::downgrade(&waiter));
 
@@ -49,6 +52,9 @@ pub(super) async fn wait_for(
     };
     let saved = async {
         loop {
+            if waiter.engine.has_left() {
+                return Err(Error::Unavailable("the engine has gone".into()));
+            }
             // In this order, either the publisher finds this node, or this node finds the version.
             weights.saves.audience().sign_up(model, version).await;
             if let Some(outcome) = locate().await {
@@ -93,6 +99,8 @@ impl Waiter {
         // What an abandoned attempt has shown must not take the memory of its successor.
         self.loads.borrow_mut().retain(|id, _| id.upload == located.upload.id);
         let wanted = self.wanted(weights, located, deadline).await?;
+        // Nothing is evicted for a part of what cannot be opened.
+        weights.holds.check_fit(&*wanted)?;
         let shards: ShardSet =
             (0..).zip(group.shards()).filter(|(_, it)| wanted.contains(it)).map(|(at, _)| at).collect();
         if !shards.is_empty() {

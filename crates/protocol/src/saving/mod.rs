@@ -15,6 +15,6 @@ pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
 pub use evidence::{Evidence, Holding, Presence, Question, Verdict};
 pub use forms::{Forms, MAX_DELTA_STEPS};
 pub use holders::{Hosts, receivers};
-pub use meetings::{Meetings, Part, Share};
+pub use meetings::{Division, Meetings, Part, Share};
 pub use placement_groups::{CONCURRENT_PLACEMENT_GROUPS, Planned, plan_placement_groups};
 pub use safeguard::Safeguard;

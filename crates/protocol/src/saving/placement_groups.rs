@@ -124,7 +124,7 @@ mod tests {
             blob: Blob { len, ..Blob::of(&content.to_le_bytes()) },
         };
         let manifest = Manifest::new(contents.into_iter().enumerate().map(shard).collect()).unwrap();
-        Share { manifest, others: BTreeSet::new() }
+        Share { manifest: manifest.into(), others: BTreeSet::new() }
     }
 
     #[test]

@@ -90,6 +90,53 @@ fn a_turn_cuts_first_at_its_quota() {
     story(async || rewinds(true).await);
 }
 
+/// A turn of `agent` that finds the first `found` blocks of `context` by their keys, and appends the others.
+async fn adopt(cache: &Cache, context: Vec<(Key, Bytes)>, found: u32) -> Result<()> {
+    let (turn, prompt) = (cache.turn("agent").await?, Vec::from_iter(context.iter().map(|it| it.0.clone())));
+    assert_eq!(turn.resolve(&prompt[..]).await?.len(), found);
+    turn.append(found, context[found as usize..].to_vec()).await?;
+    assert!(has(cache, "agent", context).await?);
+    Ok(())
+}
+
+#[test]
+fn a_turn_that_has_found_blocks_by_their_keys_cuts_first_too() {
+    story(async || {
+        let (_sim, cache, _) = tight(16, false).await?;
+        cache.put(mebibytes(20..21)).await?;
+
+        adopt(&cache, mebibytes(20..30), 1).await
+    });
+}
+
+#[test]
+fn a_turn_evicts_nothing_for_the_blocks_that_it_has_found() {
+    story(async || {
+        let sim = Sim::start(Shape { memory_bytes: 16 << 20, ..Shape::in_memory(1) }).await;
+        let cache = sim.cache(0);
+        cache.open("idle").await?.append(mebibytes(0..7)).await?;
+        cache.put(mebibytes(20..27)).await?;
+
+        adopt(&cache, mebibytes(20..28), 7).await?;
+
+        assert!(has(&cache, "idle", mebibytes(0..7)).await?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replace_that_can_never_fit_says_what_to_do() {
+    story(async || {
+        let (_sim, _, session) = tight(16, true).await?;
+
+        let refusal = session.replace_from(1, mebibytes(20..29)).await;
+
+        assert!(matches!(refusal, Err(Error::Full(why)) if why.contains("truncate the session to 1 ")));
+        session.truncate(1).await?;
+        Ok(session.append(mebibytes(20..29)).await.map(drop)?)
+    });
+}
+
 async fn forks_make_way(last_user_is_freed: bool) -> Result<()> {
     let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
     let cache = sim.cache(0);

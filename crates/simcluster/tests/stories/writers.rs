@@ -123,3 +123,43 @@ fn a_version_is_whole_or_invisible_whenever_a_host_dies_and_repeats_finish_it() 
         assert_whole(&sim, survivor, 3, "a").await
     });
 }
+
+#[test]
+fn a_node_is_sent_the_manifest_once_for_all_its_writers() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (count, shards, name_bytes) = (48, 500, 100);
+        let write = async |index: u32| {
+            let own =
+                (0..shards).filter(|_| index == 0).map(|it| (format!("{it:0name_bytes$}"), "same".into()));
+            let writer = Some(Writer { index, count, attempt: Name::new("a")? });
+            let client = sim.client(index as usize % 3).with_timeout(Duration::from_secs(20));
+            let options = PublishOptions { writer, base: None };
+            client.publish_as(options, "model", "1", Source::Buffers(own.collect()), |_| {}).await
+        };
+
+        let manifest_bytes = try_join_all((0..count).map(write)).await?[0].upload.manifest.len;
+
+        assert!(crate::deltas::sent_bytes(&sim, &[0, 1, 2]).await? < 12 * manifest_bytes);
+        Ok(())
+    });
+}
+
+#[test]
+fn of_two_attempts_that_race_one_succeeds_and_the_other_is_refused() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        (0..4).for_each(|host| sim.delay_etcd(host, Duration::from_millis(20 * host as u64)));
+        let attempt = async |name, first: usize| {
+            join_all((0..2).map(|index| write(&sim, first + 2 * index as usize, (index, 2), name, "{}")))
+                .await
+        };
+
+        let (a, b) = futures::join!(attempt("a", 0), attempt("b", 1));
+
+        let (name, winners, losers) = if a[0].is_ok() { ("a", a, b) } else { ("b", b, a) };
+        assert!(winners.iter().all(Result::is_ok), "{winners:?}");
+        assert!(losers.iter().all(|it| matches!(it, Err(Error::Conflict(_)))), "{losers:?}");
+        assert_whole(&sim, 0, 2, name).await
+    });
+}

@@ -48,8 +48,9 @@ impl Disk {
         if !index.placement_groups.contains_key(&placement_group) {
             self.changed.notify_one();
         }
-        let taken =
-            std::mem::replace(&mut index.placement_groups.entry(placement_group).or_default().taken, true);
+        let state = index.placement_groups.entry(placement_group).or_default();
+        let taken = std::mem::replace(&mut state.taken, true);
+        state.is_wanted = taken;
         (!taken).then(|| PlacementGroupLock {
             disk: self.clone(),
             placement_group,
@@ -73,8 +74,13 @@ impl PlacementGroupLock {
     /// Takes in whether the order waits, from now on, for its asker's next bytes.
     pub(in crate::saves) fn note_awaiting_supply(&self, awaits: bool) {
         let mut index = self.disk.index.lock();
-        index.placement_groups.entry(self.placement_group).or_default().awaiting_since =
-            awaits.then(Instant::now);
+        let state = index.placement_groups.entry(self.placement_group).or_default();
+        (state.awaiting_since, state.is_wanted) = (awaits.then(Instant::now), false);
+    }
+
+    /// Whether somebody has tried to take this lock since the asker's last bytes.
+    pub(in crate::saves) fn is_wanted(&self) -> bool {
+        self.disk.index.lock().placement_groups.get(&self.placement_group).is_some_and(|it| it.is_wanted)
     }
 
     /// Takes in whether an order has just found every file whole.

@@ -93,6 +93,8 @@ struct Entry {
     is_left_over: bool,
     /// Since when whoever has the lock has waited for bytes to be supplied.
     awaiting_since: Option<Instant>,
+    /// Somebody else has tried to take the lock since then.
+    is_wanted: bool,
 }
 
 /// A blob on this disk, open for reading. It stays readable even if its version is deleted.

@@ -199,8 +199,12 @@ impl Memory {
 
     /// Whether `bytes` are free for `namespace`, or could be freed without evicting an only copy.
     pub(crate) fn could_spare(&self, namespace: &Namespace, bytes: u64) -> bool {
-        self.could_allow(namespace, bytes)
-            && self.residency.borrow_mut().could_grant(&Claim { bytes, ..Claim::default() })
+        self.could_allow(namespace, bytes) && self.has_room_for(bytes)
+    }
+
+    /// The same for bytes that count towards no quota.
+    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
+        self.residency.borrow_mut().could_grant(&Claim { bytes, ..Claim::default() })
     }
 
     /// What is free, and what spares and replicas take.

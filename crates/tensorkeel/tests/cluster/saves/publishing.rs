@@ -258,23 +258,22 @@ async fn a_publish_that_waits_behind_one_on_a_hung_disk_ends_too() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_publish_that_waits_behind_a_frozen_publisher_ends_by_its_timeout() -> Result<()> {
+async fn a_repeat_passes_a_frozen_publisher_which_then_ends_well_too() -> Result<()> {
     let cluster = LocalCluster::start(options(2, &[])).await?;
     let client = cluster.connect(0).await?.with_timeout(TIMEOUT);
-    let files = Files(vec![("shard".into(), vec![7; 24 << 20].into())]);
-    let repeat_on_each_host = async {
-        for host in 0..2 {
-            let impatient = cluster.connect(host).await?.with_timeout(Duration::from_secs(2));
-            let outcome = tokio::time::timeout(TIMEOUT / 2, files.publish(&impatient, "1")).await?;
-            assert!(matches!(outcome, Err(Error::Unavailable(_))));
-        }
-        Ok(())
-    };
+    for (host, version) in ["1", "2"].into_iter().enumerate() {
+        let files = Files(vec![("shard".into(), vec![host as u8; 24 << 20].into())]);
+        let repeat = async {
+            files.publish(&cluster.connect(host).await?.with_timeout(TIMEOUT), version).await?;
+            assert_eq!(files.on_disks(&cluster), [0, 1]);
+            Ok(())
+        };
 
-    let is_sending = |at: Progress| at.stage == Stage::Saving && at.done_bytes > 100_000;
-    files.publish_through(&client, "1", is_sending, repeat_on_each_host).await?;
+        let is_sending = |at: Progress| at.stage == Stage::Saving && at.done_bytes > 100_000;
+        files.publish_through(&client, version, is_sending, repeat).await?;
 
-    assert_eq!(files.on_disks(&cluster), [0, 1]);
+        assert_eq!(files.on_disks(&cluster), [0, 1]);
+    }
     Ok(())
 }
 

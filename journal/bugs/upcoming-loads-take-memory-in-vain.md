@@ -1,0 +1,13 @@
+# Upcoming loads took memory in vain
+
+**How it showed.** One that could never fit evicted sessions before its `Full`. That of a killed engine kept a version's size for ten minutes.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** Each preview was reserved by itself, and a wait ended only by its deadline.
+
+**Fix.** A preview is loaded only if all wanted shards can fit. A wait looks twice a second whether its engine's connection has closed.
+
+**Test.** `an_upcoming_version_that_cannot_fit_evicts_nothing`. The end of a wait has no test: a story that dropped its client still found the memory held, and that was not traced. So `dead-engines-wait-keeps-memory` is not shown to be fixed.
+
+**Cost.** One pass over the wanted shards for each preview.
