@@ -23,7 +23,9 @@ static_resources:
                             timeout: 0s
                             # If its engine is gone before the answer begins, a request goes to the next choice.
                             retry_policy:
-                              retry_on: connect-failure,reset
+                              retry_on: connect-failure,reset,retriable-status-codes
+                              # vLLM's server outlives its worker by a moment, and answers this.
+                              retriable_status_codes: [500]
                               num_retries: 2
                               host_selection_retry_max_attempts: 8
                               retry_host_predicate:
@@ -54,6 +56,12 @@ static_resources:
   clusters:
     - name: engines
       connect_timeout: 1s
+      # A host without power sends no reset. Its kernel answers these probes however busy the engine is.
+      upstream_connection_options:
+        tcp_keepalive: {keepalive_time: 5, keepalive_interval: 2, keepalive_probes: 5}
+      # Nothing is probed while part of a request is unacknowledged, so that has the same 15 s.
+      upstream_bind_config:
+        socket_options: [{description: TCP_USER_TIMEOUT, level: 6, name: 18, int_value: 15000}]
       # The default allows only three retries at a time.
       circuit_breakers:
         thresholds: [{max_connections: 65536, max_pending_requests: 65536, max_requests: 65536, max_retries: 65536}]
