@@ -1,12 +1,10 @@
-"""The Kubernetes controller undoes a drain that an operator made, if an autoscaler's taint comes and goes
-later.
+"""The Kubernetes controller undoes a drain that an operator made, while the machine had a taint.
 
-An operator drains a host, and is told that it is safe to stop. The machine is now idle, so the autoscaler
-taints it, and then thinks better of it. The controller lets the host take part again, and it gets shards. The
+An autoscaler taints a host. An operator drains it too, and is told that it is safe to stop. The autoscaler
+then thinks better of it. The controller lets the host take part again, and it gets shards. The
 operator, who has given no `--undo`, then switches off a host that is in use.
 
-Likely cause: `reconcile` in crates/tensorkeel/src/commands/kubernetes/machines.rs adds a member to `tainted`
-whenever it sees a taint, also if the member was drained before.
+Cause: a member's record does not say who has drained it.
 
 The API server is a mock on loopback. In the control there is no taint.
 """
@@ -60,9 +58,9 @@ def main():
         ]
         controller = subprocess.Popen(command)
         try:
-            print(" ", cluster[0].run("drain", "host-3").stdout.strip())
             TAINTS["host-3"] = [] if IS_CONTROL else ["ToBeDeletedByClusterAutoscaler"]
             time.sleep(3)
+            print(" ", cluster[0].run("drain", "host-3").stdout.strip())
             TAINTS["host-3"] = []
             time.sleep(10)
         finally:

@@ -69,7 +69,7 @@ pub(super) async fn rack(api: &Api, name: &str, labels: &[String]) -> anyhow::Re
     Ok(labels.iter().find_map(|label| node.metadata.labels.get(label).cloned()))
 }
 
-/// It undoes only the drains of members that it has seen `tainted`, and so never an operator's.
+/// It undoes only the drains that it began itself, whose members are in `tainted`.
 pub(super) async fn reconcile(
     args: &Args,
     api: &Api,
@@ -96,8 +96,7 @@ pub(super) async fn reconcile(
             node.metadata.deletion_timestamp.is_some() || args.drain_taints.iter().any(|it| node.has(it));
         // One that only stops drains too, but not in its next life.
         let is_drained = member.draining && !member.stopping;
-        tainted.borrow_mut().extend(draining.then(|| member.name.clone()));
-        if draining != is_drained && tainted.borrow().contains(&member.name) {
+        if must_mark(&mut tainted.borrow_mut(), &member.name, draining, is_drained) {
             client.set_draining(member.name.as_str(), draining).await?;
             info!(member = %member.name, draining, "followed its machine's taints");
         }
@@ -112,4 +111,25 @@ pub(super) async fn reconcile(
         outcome.unwrap_or_else(|error| warn!(member = %member.name, "{error:#}"));
     }
     Ok(())
+}
+
+/// A drain is noted as its `own` before it is asked for, since a call that fails may still take effect.
+fn must_mark(own: &mut HashSet<Name>, member: &Name, draining: bool, is_drained: bool) -> bool {
+    own.extend((draining && !is_drained).then(|| member.clone()));
+    draining != is_drained && own.contains(member)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_passing_taint_does_not_undo_an_earlier_drain() {
+        for was_drained in [false, true] {
+            let (mut own, member) = (HashSet::new(), Name::new("host").unwrap());
+
+            assert_eq!(must_mark(&mut own, &member, true, was_drained), !was_drained);
+            assert_eq!(must_mark(&mut own, &member, false, true), !was_drained);
+        }
+    }
 }
