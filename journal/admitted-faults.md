@@ -18,7 +18,7 @@ Each is described as it was then, and some rows overlap.
 | old-blocks-stay-under-ordinary-name | Blocks that an earlier build stored from an engine with an unusual setting, such as ROCm's shuffled layout or a model class override, stay under the ordinary name after the upgrade and are served to ordinary engines until they are evicted | fixed | "Hash a download's blobs, and give every adapter new namespaces" |
 | etcd-rollback-without-witness | An etcd that has gone backwards is used by every node that never saw the lost write, and for good if the disks with its note (at worst one) are lost too, so an acknowledged publish, alias, drain or token is forgotten; signatures are also pruned after two hours and 1,024 starts | open | `etcd-rollback-without-witness` |
 | lifetime-frees-session-in-use | A session with a lifetime is freed while an engine uses it, if its home, or a former home with a view, is cut off for longer than that lifetime | open | `lifetime-frees-session-in-use` |
-| concurrent-revocations-lose-one | Where the authority's directory cannot be locked, as on some network file systems, concurrent `certs --revoke` commands all succeed without a warning and leave some of the certificates off the list | open | `concurrent-revocations-lose-one` |
+| concurrent-revocations-lose-one | Where the authority's directory cannot be locked, as on some network file systems, concurrent `certs --revoke` commands all succeed without a warning and leave some of the certificates off the list | fixed | "Close gaps in revocations, keys and the picker's port" |
 | engines-of-one-name-mix-ranks | Two engines on a host that are given one `engine=` name, or two unnamed ones in one process with complementary ranks, can store a block that neither wrote | open | [Fixed](bugs/engines-of-one-name-mix-ranks.md) once both have connected all ranks. The rest is `half-engines-of-one-name-mix-ranks` |
 | local-hit-serves-rot | A block that rots in memory is served to local engines unless they pass `verify`, until the scrubber finds it within hours, although we promise a matching checksum for every resolve | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
 | engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | Hits are now checked. A change under a view is `engine-can-rewrite-others-blocks` |
@@ -175,7 +175,7 @@ Each is described as it was then, and some rows overlap.
 | tenant-is-only-a-label | Any client that sets `cache_salt` can name any tenant, and any engine can read or spoil all of its node's memory | no bug | An assumption. Spoiling blocks is open, as `engine-can-rewrite-others-blocks` |
 | mistyped-salt-escapes-erasure | A salt such as `acme` or `Tenant:acme` names no tenant, so its blocks escape erasure, quotas and retention | fixed | "Keep a mistyped salt, and SGLang's evictions, from storing what no erasure reaches" |
 | erasure-is-incomplete | After an erasure, unreachable nodes still serve the tenant to their engines, and engines' own caches and views keep its blocks | open | `cut-off-node-serves-dropped-blocks`, with `--erase`. Engines' own caches are not tried |
-| engines-are-administrators | By default only the node's user and root can connect, and such an engine may also delete versions, drop and drain | not yet tried |  |
+| engines-are-administrators | By default only the node's user and root can connect, and such an engine may also delete versions, drop and drain | no bug | By reading: docs/security.md gives the node's user and root those rights, and engines of another user lack them. A process of the node's user could also kill it or delete its files |
 | racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | not yet tried |  |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
 | node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | not yet tried | In one try the restore refused, since nodes still listened. A node that it cannot reach is not tried |
@@ -190,11 +190,11 @@ Each is described as it was then, and some rows overlap.
 | tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | open | `tenants-share-forgets-its-demand` |
 | sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | not yet tried |  |
 | kv-events-store-prompts | Turning on vLLM's KV events stores prompts' tokens where any user of a node can read them, and shared ones outlast a free | not yet tried |  |
-| data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | not yet tried |  |
+| data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | no bug | By reading: Only the cache's records are promised encryption, once a key is given. docs/security.md and docs/tenants.md say so |
 | flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | not yet tried |  |
 | http-port-is-open | The shipped settings serve metrics with models and namespaces to anybody, and sessions' and tenants' names to every local user | not yet tried |  |
 | revocation-has-gaps | A revoked certificate still works on nodes without the new list and on open connections to etcd, a renewed one stays valid, and etcd's own is never checked | not yet tried |  |
-| picker-is-unprotected | The picker sees every prompt, and has no TLS or authentication; the chart offers it as a Service | open | `picker-is-unprotected` |
+| picker-is-unprotected | The picker sees every prompt, and has no TLS or authentication; the chart offers it as a Service | fixed | "Close gaps in revocations, keys and the picker's port" |
 | one-engine-pins-everything | There is no byte quota by default and pins never time out, so one engine or its forked child can leave all others with `Full` | not yet tried |  |
 | session-name-lets-anybody-replace-it | Whoever sends a session's name replaces its blocks with those of another prompt | not yet tried |  |
 | pin-misses-checkpoints | Pinning a hybrid's session does not keep its earlier checkpoints | not yet tried |  |

@@ -10,6 +10,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -121,7 +122,12 @@ impl Signature {
         let mut note = encode_plain(&(cluster, self)).to_vec();
         note.resize(NOTE_BYTES, 0);
         note.extend(Digest::of(&note).0);
-        let file = File::options().write(true).create(true).truncate(false).open(data_dir.join(NOTE_FILE))?;
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(data_dir.join(NOTE_FILE))?;
         let is_new = file.metadata()?.len() == 0;
         file.write_all_at(&note, 0)?;
         file.sync_data()?;

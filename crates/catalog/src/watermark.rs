@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -92,7 +93,7 @@ impl Watermark {
         let rest = encode_plain(&(self.has_refused, &self.models, Retired::default(), self.signature));
         let body = [line.as_bytes(), &rest].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
-        let mut file = File::create(&draft)?;
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&[&body[..], &Digest::of(&body).0].concat())?;
         file.sync_data()?;
         std::fs::rename(draft, data_dir.join(FILE_NAME))?;

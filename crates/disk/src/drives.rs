@@ -413,7 +413,11 @@ mod tests {
         let open = |digit: Option<&str>| {
             let file = dir.path().join("secret");
             let key = digit
-                .map(|it| std::fs::write(&file, it.repeat(64)).and_then(|()| Key::read(&file)))
+                .map(|it| {
+                    std::fs::write(&file, it.repeat(64))?;
+                    std::fs::set_permissions(&file, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+                    Key::read(&file)
+                })
                 .transpose()?;
             Drives::open(Options {
                 dirs: vec![dir.path().into()],

@@ -35,8 +35,9 @@ pub(crate) struct Opener<'a> {
 impl Key {
     /// Reads a file of 64 hexadecimal digits. No error shows its contents.
     pub fn read(path: &Path) -> io::Result<Self> {
-        if fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o004 != 0) {
-            tracing::warn!(path = %path.display(), "every user may read the cache's key: chmod o-r");
+        if fs::metadata(path).is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o004 != 0) {
+            let problem = "every user may read it: chmod o-r, or mount it with mode 0440";
+            return Err(io::Error::other(format!("{}: {problem}", path.display())));
         }
         let text = fs::File::open(path).and_then(|file| io::read_to_string(io::Read::take(file, 1024)));
         let problem = |_| io::Error::other("a key is 64 hexadecimal digits, as from `openssl rand -hex 32`");
@@ -128,4 +129,22 @@ fn wrong_key() -> io::Error {
     let problem = "the cache is encrypted, and its key is missing or wrong. Nothing was erased: \
                    give the right --cache-key-file, or delete this folder";
     io::Error::new(io::ErrorKind::InvalidData, problem)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_everybody_may_read_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "a".repeat(64)).unwrap();
+
+        let is_accepted = |mode| {
+            fs::set_permissions(&file, fs::Permissions::from_mode(mode)).unwrap();
+            Key::read(file.path()).is_ok()
+        };
+
+        assert_eq!([0o400, 0o440, 0o644].map(is_accepted), [true, true, false]);
+    }
 }

@@ -37,7 +37,7 @@ impl Certificates {
         if let Some((dir, security)) = config.certs.as_deref().zip(security.cloned()) {
             // What the peers would refuse must not reach etcd either.
             let (catalog, runtime) = (config.etcd_certs.is_none().then(|| catalog.clone()), runtime.clone());
-            this.keep(dir, move |it| {
+            this.keep_for(Some(security.clone()), dir, move |it| {
                 security.renew(it)?;
                 catalog.iter().try_for_each(|catalog| renew(catalog, &runtime, it))
             })?;
@@ -55,6 +55,16 @@ impl Certificates {
         dir: &Path,
         apply: impl Fn(&Credentials) -> io::Result<()> + Send + Sync + 'static,
     ) -> Result<(), NodeError> {
+        self.keep_for(None, dir, apply)
+    }
+
+    /// The same. If it is the first for `dir`, `peers` get its revocations even while its other files are refused.
+    fn keep_for(
+        &self,
+        peers: Option<Security>,
+        dir: &Path,
+        apply: impl Fn(&Credentials) -> io::Result<()> + Send + Sync + 'static,
+    ) -> Result<(), NodeError> {
         let failed = NodeError::doing(format!("use the certificates in {}", dir.display()));
         let mut all = self.0.lock();
         if let Some(followed) = all.iter_mut().find(|it| it.dir == dir) {
@@ -65,9 +75,19 @@ impl Certificates {
             let uses = this.0.lock()[place].uses.clone();
             uses.iter().try_for_each(|apply| apply(it)).map(|()| this.0.lock()[place].in_use = it.clone())
         };
-        apply(&first)
-            .and_then(|()| reload::follow(dir, first.clone(), Credentials::load, apply_all))
-            .map_err(failed)?;
+        let this = self.clone();
+        let load = move |dir: &Path| {
+            if let Some(peers) = &peers {
+                let in_use = this.0.lock()[place].in_use.clone();
+                let found = in_use.with_revocations_of(dir)?;
+                if found != in_use {
+                    peers.revoke(&found);
+                    this.0.lock()[place].in_use = found;
+                }
+            }
+            Credentials::load(dir)
+        };
+        apply(&first).and_then(|()| reload::follow(dir, first.clone(), load, apply_all)).map_err(failed)?;
         all.push(Followed { dir: dir.to_owned(), in_use: first, uses: vec![Arc::new(apply)] });
         Ok(())
     }

@@ -15,7 +15,7 @@ use crate::request::Request;
 
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(1 << 18).unwrap();
 
-/// By the hash of a name, or of a prompt's longest prefix.
+/// By the hash of a tenant and a name, or of a prompt's longest prefix.
 pub(crate) struct Conversations(LruCache<u64, LastTurn>);
 
 #[derive(Clone, Copy)]
@@ -55,7 +55,8 @@ impl Conversations {
 /// What the conversation of `request` may be known by, the latest first.
 fn keys(request: &Request) -> impl Iterator<Item = u64> {
     let prefixes = if request.session.is_some() { &[] } else { &request.prefixes[..] };
-    let name = request.session.iter().map(|name| XxHash3_64::oneshot(name.as_bytes()));
+    let tenant = request.tenant.as_ref().map_or(0, |it| XxHash3_64::oneshot(it.as_bytes()));
+    let name = request.session.iter().map(move |name| XxHash3_64::oneshot_with_seed(tenant, name.as_bytes()));
     name.chain(prefixes.iter().rev().map(|(_, hash)| *hash))
 }
 
@@ -77,4 +78,29 @@ impl SeenHomes {
 
 fn hash(costs: &TurnCosts) -> u32 {
     costs.home.as_ref().map_or(0, |home| XxHash3_64::oneshot(home.as_str().as_bytes()) as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_tenants_session_of_the_same_name_is_another_conversation() {
+        let of = |tenant: Option<&str>| Request {
+            session: Some("agent".into()),
+            tenant: tenant.map(Into::into),
+            ..Request::default()
+        };
+        let (mut all, engine) = (Conversations::new(), ([127, 0, 0, 1], 1).into());
+
+        all.remember(
+            &of(Some("a")),
+            LastTurn { engine, size: 1.0, hinted: None, homes: SeenHomes::default() },
+        );
+
+        assert_eq!(
+            [Some("a"), Some("b"), None].map(|it| all.last_turn(&of(it)).is_some()),
+            [true, false, false]
+        );
+    }
 }

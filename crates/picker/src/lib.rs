@@ -15,6 +15,7 @@ mod picker;
 mod pool;
 mod request;
 mod server;
+mod tls;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -38,6 +39,8 @@ pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Config {
     /// Where Envoy connects.
     pub listen: SocketAddr,
+    /// A directory of credentials. With it, only callers that its authority has signed for are served, over TLS.
+    pub certs: Option<PathBuf>,
     /// A file with a line `IP:PORT NODE` for each engine. It is read again every second.
     pub endpoints: PathBuf,
     /// The socket of any node.
@@ -60,6 +63,7 @@ struct Service {
 pub async fn run(config: Config) -> io::Result<()> {
     let picker = Picker::new(&BTreeMap::new(), config.stay_home);
     let engines = engines::follow(&config.endpoints, picker.pool.clone())?;
+    let tls = config.certs.clone().map(tls::Tls::new).transpose()?;
     let listener = TcpListener::bind(config.listen).await;
     let listener =
         listener.map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", config.listen)))?;
@@ -68,6 +72,6 @@ pub async fn run(config: Config) -> io::Result<()> {
     tokio::select! {
         never = engines => never,
         never = service.homes.follow(&service.picker.pool) => never,
-        outcome = server::serve(listener, service.clone()) => outcome.map_err(io::Error::other),
+        outcome = server::serve(listener, tls, service.clone()) => outcome.map_err(io::Error::other),
     }
 }

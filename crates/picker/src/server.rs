@@ -18,11 +18,16 @@ use tower::{ServiceExt, service_fn};
 use crate::Service;
 use crate::exchange::{Exchange, MAX_BODY_BYTES};
 use crate::ext_proc::{ProcessingRequest, SERVICE};
+use crate::tls::Tls;
 
 /// Envoy sends a buffered body in one message, which may be somewhat over its own limit.
 const MAX_MESSAGE_BYTES: usize = 2 * MAX_BODY_BYTES;
 
-pub(crate) async fn serve(listener: TcpListener, service: Arc<Service>) -> Result<(), Error> {
+pub(crate) async fn serve(
+    listener: TcpListener,
+    tls: Option<Tls>,
+    service: Arc<Service>,
+) -> Result<(), Error> {
     let (reporter, health) = tonic_health::server::health_reporter();
     for name in ["liveness", "readiness", SERVICE] {
         reporter.set_service_status(name, ServingStatus::Serving).await;
@@ -37,7 +42,11 @@ pub(crate) async fn serve(listener: TcpListener, service: Arc<Service>) -> Resul
         }
     });
     let connections = TcpIncoming::from(listener).with_nodelay(Some(true));
-    Server::builder().max_concurrent_streams(None).serve_with_incoming(routes, connections).await
+    let server = Server::builder().max_concurrent_streams(None);
+    match tls {
+        Some(tls) => server.serve_with_incoming(routes, tls.admit(connections)).await,
+        None => server.serve_with_incoming(routes, connections).await,
+    }
 }
 
 async fn process(service: Arc<Service>, request: http::Request<Body>) -> http::Response<Body> {

@@ -48,6 +48,11 @@ impl Credentials {
         Ok(this)
     }
 
+    /// The same, with the revocations that `dir` has now, whatever state its other files are in.
+    pub fn with_revocations_of(&self, dir: &Path) -> Result<Self, TrustError> {
+        Ok(Self { revocations: Revocations::load_all(dir)?, ..self.clone() })
+    }
+
     /// Whether any certificate of `chain` has been revoked.
     pub fn revokes(&self, chain: &[CertificateDer]) -> bool {
         chain.iter().any(|certificate| self.revocations.iter().any(|list| list.lists(certificate)))

@@ -10,7 +10,8 @@ tolerations:
 priority: 1000000
 
 # Secrets with the directories of `tensorkeel certs`.
-secrets: {node: tensorkeel-node, operator: tensorkeel-operator, etcd: tensorkeel-etcd}
+# The picker's is from an authority of its own, so that a gateway's certificate does not open etcd.
+secrets: {node: tensorkeel-node, operator: tensorkeel-operator, etcd: tensorkeel-etcd, picker: tensorkeel-picker}
 
 node:
   # Any of docs/configuration.md, except ports and paths.

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -75,7 +77,9 @@ impl IdleUploads {
         self.writing = Some(spawn_blocking(move || {
             let (draft, json) =
                 (path.with_extension("new"), serde_json::to_vec(&all).expect("it is plain data"));
-            if let Err(error) = fs::write(&draft, json).and_then(|()| fs::rename(draft, path)) {
+            let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft);
+            let written = file.and_then(|mut it| it.write_all(json.as_ref()));
+            if let Err(error) = written.and_then(|()| fs::rename(draft, path)) {
                 tracing::debug!(%error, "cannot save the ages of open uploads");
             }
         }));

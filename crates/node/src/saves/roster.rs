@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
@@ -67,7 +68,12 @@ impl Roster {
 
     fn write(&self, data_dir: &Path) -> io::Result<()> {
         let path = data_dir.join(FILE_NAME);
-        let mut draft = File::create(path.with_extension("new"))?;
+        let mut draft = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(path.with_extension("new"))?;
         draft.write_all(&serde_json::to_vec(self)?)?;
         draft.sync_all()?;
         fs::rename(path.with_extension("new"), path)?;

@@ -348,6 +348,8 @@ fn a_key_encrypts_new_blocks_and_earlier_ones_still_open() {
         let restart_with = async |digit: &str| {
             futures::future::try_join_all(sim.running().into_iter().map(|host| sim.terminate(host))).await?;
             (0..4).try_for_each(|host| std::fs::write(file(host), digit.repeat(64)))?;
+            let private = || std::os::unix::fs::PermissionsExt::from_mode(0o600);
+            (0..4).try_for_each(|host| std::fs::set_permissions(file(host), private()))?;
             (0..4).for_each(|host| sim.restart(host));
             sim.rest(20).await;
             anyhow::Ok(())

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use tensorkeel_catalog::COMPACTION_FLAGS;
 use tensorkeel_trust::{
@@ -37,9 +37,11 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if !args.revoke.is_empty() {
-        return revoke(&args.dir, args.revoke, output);
+        output.print(&revoke(&args.dir, args.revoke, take_turn)?);
+        return Ok(());
     }
-    let _turn = take_turn(&args.dir);
+    // Where nothing can be locked, no revocation runs either.
+    let _turn = take_turn(&args.dir).ok();
     let (authority, dir) = (Authority::open(&args.dir)?, &args.dir);
     let mut nodes: Vec<_> = args.nodes.iter().map(|name| dir.join("nodes").join(name)).collect();
     if nodes.is_empty() {
@@ -53,9 +55,15 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn revoke(dir: &Path, revoked: Vec<PathBuf>, output: Output) -> anyhow::Result<()> {
+fn revoke(
+    dir: &Path,
+    revoked: Vec<PathBuf>,
+    take_turn: fn(&Path) -> std::io::Result<File>,
+) -> anyhow::Result<Revocation> {
     ensure!(dir.join(AUTHORITY_FILE).exists(), "there is no authority in {}", dir.display());
-    let _turn = take_turn(dir);
+    let _turn = take_turn(dir).with_context(|| {
+        format!("nothing was revoked: move {} to a file system on which it can be locked", dir.display())
+    })?;
     let authority = Authority::open(dir)?;
     revoked.iter().try_for_each(|certificate| authority.revoke(certificate))?;
     let entries =
@@ -63,14 +71,13 @@ fn revoke(dir: &Path, revoked: Vec<PathBuf>, output: Output) -> anyhow::Result<(
     for holder in entries.flatten().map(|it| it.path()).filter(|it| it.join(CERTIFICATE_FILE).exists()) {
         authority.give_revocations(&holder)?;
     }
-    output.print(&Revocation { revoked, list: dir.join(REVOCATION_FILE) });
-    Ok(())
+    Ok(Revocation { revoked, list: dir.join(REVOCATION_FILE) })
 }
 
-/// Waits for any other command in `dir`, whose list of revocations would replace this one's. `None` if `dir` cannot be locked.
-fn take_turn(dir: &Path) -> Option<File> {
-    let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir)).ok()?;
-    lock.lock().ok().map(|()| lock)
+/// Waits for any other command in `dir`, whose list of revocations would replace this one's.
+fn take_turn(dir: &Path) -> std::io::Result<File> {
+    let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir))?;
+    lock.lock().map(|()| lock)
 }
 
 fn file_name(name: &str) -> Result<String, &'static str> {
@@ -133,6 +140,19 @@ impl fmt::Display for Revocation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nothing_is_revoked_without_the_lock() -> anyhow::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let holder = dir.path().join("node");
+        Authority::open(dir.path())?.issue(Role::Node, Duration::from_secs(3600), &holder)?;
+        let with = |lock| revoke(dir.path(), vec![holder.join(CERTIFICATE_FILE)], lock);
+
+        assert!(with(|_| Err(std::io::ErrorKind::Unsupported.into())).is_err());
+
+        assert_eq!(tensorkeel_trust::Credentials::load(&holder)?.revoked(), 0);
+        with(take_turn).map(drop)
+    }
 
     #[test]
     fn the_flags_for_etcd_keep_a_returning_member_from_forcing_an_election() {

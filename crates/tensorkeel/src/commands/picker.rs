@@ -13,9 +13,15 @@ pub(crate) struct Args {
     /// A file with a line `IP:PORT NODE` for each engine, which is read again every second
     #[arg(long, value_name = "FILE")]
     endpoints: PathBuf,
-    /// Where Envoy connects, without TLS
+    /// Where Envoy connects
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9002")]
     listen: SocketAddr,
+    /// A directory with ca.crt, tls.crt and tls.key. Callers then need TLS, and a certificate from that authority
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Listens beyond loopback without --certs, where anybody may call it and prompts travel in clear
+    #[arg(long, conflicts_with = "certs")]
+    insecure: bool,
     /// The namespaces of the engines' sessions, with * for any text. The default fits vLLM's first rank
     #[arg(long, short, value_name = "PATTERN", default_value = "vllm/*/r0of*")]
     namespace: String,
@@ -33,9 +39,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(
-    Args { endpoints, listen, namespace, lookup_timeout, stay_home, socket }: Args,
+    Args { endpoints, listen, certs, insecure, namespace, lookup_timeout, stay_home, socket }: Args,
 ) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        certs.is_some() || insecure || listen.ip().to_canonical().is_loopback(),
+        "other machines can reach {listen}, and the picker sees every prompt: give --certs, or --insecure"
+    );
     let config = Config {
+        certs,
         listen,
         endpoints,
         socket: socket.unwrap_or_else(default_socket),

@@ -44,6 +44,7 @@ struct Shared {
 }
 
 /// What one set of credentials makes of TLS.
+#[derive(Clone)]
 struct Configs {
     client: Arc<ClientConfig>,
     /// The same, for a stream that must not leave TLS.
@@ -75,17 +76,27 @@ impl Security {
     /// It fails as [`Self::new`] does, and then changes nothing. It verifies a signature for each peer, so keep it
     /// off the control thread.
     pub fn renew(&self, credentials: &Credentials) -> io::Result<()> {
-        let configs = Arc::new(Configs::new(credentials, self.0.payloads).map_err(invalid_data)?);
+        self.adopt(Configs::new(credentials, self.0.payloads).map_err(invalid_data)?);
+        Ok(())
+    }
+
+    /// Takes only the revocations of `credentials`, which may have expired. Call it on the thread that renews.
+    pub fn revoke(&self, credentials: &Credentials) {
+        let current = self.0.state.lock().0.clone();
+        self.adopt(Configs { credentials: credentials.clone(), ..Configs::clone(&current) });
+    }
+
+    fn adopt(&self, configs: Configs) {
+        let configs = Arc::new(configs);
         let held = {
             let (current, admissions) = &mut *self.0.state.lock();
             *current = configs.clone();
             admissions.held()
         };
         for (chain, admission) in held {
-            admission.review(|since| !credentials.revokes(&chain) && configs.trusts(&chain, since));
+            admission.review(|since| !configs.credentials.revokes(&chain) && configs.trusts(&chain, since));
         }
         self.0.reviewed.send_replace(());
-        Ok(())
     }
 
     /// Changes whenever admissions may have been withdrawn.

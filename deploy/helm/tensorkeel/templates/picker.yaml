@@ -15,7 +15,7 @@ spec:
       {{- include "beside.node" . | nindent 6 }}
       tolerations: {{ toJson .Values.tolerations }}
       serviceAccountName: picker
-      securityContext: {runAsUser: 1000, runAsNonRoot: true, supplementalGroups: [{{ int .Values.node.settings.socket_group }}]}
+      securityContext: {runAsUser: 1000, runAsNonRoot: true, fsGroup: 1000, supplementalGroups: [{{ int .Values.node.settings.socket_group }}]}
       initContainers:
         - name: endpoints
           restartPolicy: Always
@@ -37,14 +37,18 @@ spec:
       containers:
         - name: picker
           image: {{ quote .Values.image }}
-          args: {{ concat (list "picker" "--json" "--listen=0.0.0.0:9002" "--endpoints=/endpoints/list") .Values.picker.args | toJson }}
+          args: {{ concat (list "picker" "--json" "--listen=0.0.0.0:9002" "--certs=/etc/tensorkeel-certs" "--endpoints=/endpoints/list") .Values.picker.args | toJson }}
           resources: {{ toJson .Values.picker.resources }}
-          readinessProbe: {grpc: {port: 9002, service: readiness}}
+          # The kubelet has no certificate.
+          readinessProbe: {tcpSocket: {port: 9002}}
           {{ include "confined" . }}
           volumeMounts:
             - {name: endpoints, mountPath: /endpoints, readOnly: true}
             - {name: sockets, mountPath: /run/tensorkeel, readOnly: true}
+            - {name: certs, mountPath: /etc/tensorkeel-certs, readOnly: true}
       volumes:
+        # 288 is 0440.
+        - {name: certs, secret: {secretName: {{ .Values.secrets.picker }}, defaultMode: 288}}
         - {name: endpoints, emptyDir: {}}
         - {name: sockets, hostPath: {path: /run/tensorkeel, type: Directory}}
 ---
@@ -53,7 +57,7 @@ kind: Service
 metadata: {name: picker}
 spec:
   selector: {{ include "labels" "picker" }}
-  ports: [{name: grpc, port: 9002, appProtocol: kubernetes.io/h2c}]
+  ports: [{name: grpc, port: 9002}]
 ---
 apiVersion: v1
 kind: ServiceAccount

@@ -220,3 +220,39 @@ async fn files_that_are_refused_for_peers_are_not_reported_as_in_use_because_of_
     assert_eq!(count("reloaded")?, 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_own_certificate_cannot_be_loaded_still_follows_revocations() -> Result<()> {
+    let cluster = Fixture::without_spares(secure(3)).await?;
+    let asker = cluster.clients[1].with_timeout(std::time::Duration::from_secs(3));
+    eventually("it is answered", async || Ok(asker.remains("host-0").await.is_ok())).await?;
+    let (authority, revoked) = (certs(&cluster, ""), certs(&cluster, "nodes/host-1/tls.crt"));
+
+    fs::write(certs(&cluster, "nodes/host-0/tls.crt"), "")?;
+    // Only that node is told, so that nobody else shuts the holder out.
+    let authority = tensorkeel_trust::Authority::open(&authority)?;
+    authority.revoke(&revoked)?;
+    authority.give_revocations(&certs(&cluster, "nodes/host-0"))?;
+
+    eventually("it is refused", async || Ok(asker.remains("host-0").await.is_err())).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_users_can_read_nothing_that_a_node_has_written() -> Result<()> {
+    use std::os::unix::fs::MetadataExt;
+    let cluster = Fixture::without_spares(secure(3)).await?;
+    cluster.clients[0].publish("smol", "1", model()).await?;
+    let mut open = vec![cluster.data_dir(0)?];
+    eventually("it has a watermark", async || Ok(open[0].join("watermark").exists())).await?;
+
+    while let Some(dir) = open.pop() {
+        for path in fs::read_dir(dir)?.flatten().map(|it| it.path()) {
+            match fs::metadata(&path).ok().filter(|it| it.mode() & 0o055 != 0) {
+                Some(it) if it.is_dir() => open.push(path),
+                Some(it) => assert_eq!(it.len(), 0, "{}", path.display()),
+                None => {}
+            }
+        }
+    }
+    Ok(())
+}

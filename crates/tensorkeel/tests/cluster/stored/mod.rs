@@ -99,6 +99,7 @@ impl Stored {
         if let Some(key) = &expected.cache_key {
             let [file, settings] = ["key", "node.toml"].map(|name| files.path().join(name));
             fs::write(&file, key)?;
+            fs::set_permissions(&file, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
             fs::write(&settings, format!("cache_key_file = {file:?}"))?;
             options.node_args.push(format!("--config={}", settings.display()));
         }

@@ -1,0 +1,115 @@
+//! Mutual TLS for the picker's callers. Each connection is judged by the files as they are when it begins.
+
+use std::error::Error;
+use std::future::ready;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
+use tensorkeel_trust::{Credentials, ShortChains};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HANDSHAKES: usize = 512;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// A directory of credentials.
+#[derive(Clone)]
+pub(crate) struct Tls(PathBuf);
+
+impl Tls {
+    pub(crate) fn new(dir: PathBuf) -> io::Result<Self> {
+        let this = Self(dir);
+        this.load().map_err(io::Error::other)?;
+        Ok(this)
+    }
+
+    /// Those of `connections` whose callers prove themselves.
+    pub(crate) fn admit<S: AsyncRead + AsyncWrite + Unpin>(
+        self,
+        connections: impl Stream<Item = io::Result<S>>,
+    ) -> impl Stream<Item = io::Result<TlsStream<S>>> {
+        connections.map(move |it| self.clone().greet(it)).buffer_unordered(MAX_HANDSHAKES).filter_map(|it| {
+            ready(it.inspect_err(|error| tracing::debug!(%error, "refused a caller")).ok().map(Ok))
+        })
+    }
+
+    async fn greet<S: AsyncRead + AsyncWrite + Unpin>(
+        self,
+        stream: io::Result<S>,
+    ) -> Result<TlsStream<S>, Failure> {
+        let stream = stream?;
+        let (credentials, acceptor) =
+            self.load().inspect_err(|error| tracing::warn!(%error, "cannot take callers"))?;
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+        match stream.get_ref().1.peer_certificates() {
+            Some(chain) if !credentials.revokes(chain) => Ok(stream),
+            _ => Err("its certificate has been revoked".into()),
+        }
+    }
+
+    #[allow(deprecated, reason = "ring is the only provider")]
+    fn load(&self) -> Result<(Credentials, TlsAcceptor), Failure> {
+        let (credentials, mut roots) = (Credentials::load(&self.0)?, RootCertStore::empty());
+        credentials.authorities().into_iter().try_for_each(|authority| roots.add(authority))?;
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(Arc::new(ShortChains(callers)))
+            .with_single_cert(credentials.chain(), credentials.key())?;
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok((credentials, Arc::new(config).into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_trust::{Authority, CERTIFICATE_FILE, MEMBER_NAME, Role};
+
+    use super::*;
+
+    #[tokio::test]
+    #[allow(deprecated, reason = "ring is the only provider")]
+    async fn only_a_caller_with_a_certificate_that_counts_is_admitted() -> Result<(), Failure> {
+        let (ours, theirs) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let issue = |authority: &tempfile::TempDir, role, name| {
+            let dir = authority.path().join(name);
+            Authority::open(authority.path())?.issue(role, Duration::from_secs(3600), &dir)?;
+            Credentials::load(&dir)
+        };
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(issue(&ours, Role::Node, "picker")?.authorities());
+        let callers = [
+            (Some(issue(&ours, Role::Operator, "gateway")?), 1),
+            (Some(issue(&ours, Role::Operator, "lost")?), 0),
+            (Some(issue(&theirs, Role::Operator, "stranger")?), 0),
+            (None, 0),
+        ];
+        let (tls, authority) = (Tls::new(ours.path().join("picker"))?, Authority::open(ours.path())?);
+        authority.revoke(&ours.path().join("lost").join(CERTIFICATE_FILE))?;
+        authority.give_revocations(&tls.0)?;
+
+        for (caller, expected) in callers {
+            let config = rustls::ClientConfig::builder().with_root_certificates(roots.clone());
+            let config = match caller {
+                Some(it) => config.with_client_auth_cert(it.chain(), it.key())?,
+                None => config.with_no_client_auth(),
+            };
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let call =
+                tokio_rustls::TlsConnector::from(Arc::new(config)).connect(MEMBER_NAME.try_into()?, near);
+            let (admitted, _) =
+                tokio::join!(tls.clone().admit(futures::stream::iter([Ok(far)])).count(), call);
+            assert_eq!(admitted, expected);
+        }
+        Ok(())
+    }
+}
