@@ -8,6 +8,6 @@
 
 **Fix.** A preview is loaded only if all wanted shards can fit. A wait looks twice a second whether its engine's connection has closed.
 
-**Test.** `an_upcoming_version_that_cannot_fit_evicts_nothing`. The end of a wait has no test: a story that dropped its client still found the memory held, and that was not traced. So `dead-engines-wait-keeps-memory` is not shown to be fixed.
+**Test.** `an_upcoming_version_that_cannot_fit_evicts_nothing`. The end of a wait has no test: a story that dropped its client still found the memory held, and that was not traced. The script that found it, which kills a real engine, passes.
 
 **Cost.** One pass over the wanted shards for each preview.
