@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId, Stamp};
 use tensorkeel_protocol::sessions::{Handoff, MoveFailure, MoveStep, Moving};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp};
@@ -15,6 +16,7 @@ use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
 use super::Sessions;
+use super::attachments::halfway_to;
 use super::holdings::Tiers;
 use super::prefix::Prefix;
 use crate::history::Note;
@@ -22,6 +24,7 @@ use crate::peer_calls::Calls;
 use crate::store::Purpose;
 
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks for moves and prefetches, and carries out those whose target is this node.
 pub(crate) struct Moves {
@@ -40,6 +43,8 @@ enum Errand {
     Prepare(SessionId),
     /// How much of this incarnation's first blocks do you have in memory?
     Holding(SessionId, Stamp, u32),
+    /// This session has left you. Tell its shard of your last use.
+    ReportUse(SessionId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,6 +121,7 @@ impl Moves {
             Errand::Holding(id, incarnation, blocks) => {
                 return Ok(Report::Bytes(self.bytes_in_memory(&id, incarnation, blocks)));
             }
+            Errand::ReportUse(id) => self.sessions.clone().report_use(id, deadline).await,
             Errand::Prepare(id) => self.prepare_here(&id, deadline).await?,
             Errand::Prefetch(id) => {
                 let session = self.sessions.list_to_copy(&id, deadline).await?;
@@ -171,11 +177,21 @@ impl Moves {
                     self.sessions.holdings.store.memory().arrived(id.clone());
                     self.sessions.settle_if_whole(id);
                     self.sessions.directory.history().note(Note::Received(id.clone(), from));
+                    self.have_last_use_reported(id, from, deadline).await;
                     return Ok(());
                 }
                 MoveStep::Stayed => return Ok(()),
                 MoveStep::Failed(failure) => return Err(explain(failure, id)),
             };
+        }
+    }
+
+    /// A former home's crash does not begin a lifetime again, so its last use is committed before the move is acknowledged.
+    async fn have_last_use_reported(&self, id: &SessionId, former_home: NodeId, deadline: Instant) {
+        let retention = self.sessions.holdings.with_copy(id, |copy| copy.retention());
+        if matches!(retention, Some(Retention::WhileUsed(_))) || id.namespace.tenant().is_some() {
+            let deadline = halfway_to(deadline).min(Instant::now() + REPORT_TIMEOUT);
+            self.calls.call(former_home, Errand::ReportUse(id.clone()), deadline).await;
         }
     }
 

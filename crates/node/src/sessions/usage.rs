@@ -122,6 +122,15 @@ impl Sessions {
         }
     }
 
+    /// Commits the last use of `id` here, unless its shard has heard of that.
+    pub(super) async fn report_use(self: Rc<Self>, id: SessionId, deadline: Instant) {
+        let now = self.now();
+        let news = |copy: &SessionCopy<_>| copy.usage(now).filter(|_| !copy.unreported().is_zero());
+        if let Some(usage) = self.holdings.with_copy(&id, news).flatten() {
+            self.commit_uses(now, vec![(id, usage)], deadline).await;
+        }
+    }
+
     /// Each is for one shard.
     fn batches(&self, uses: Uses) -> Vec<Uses> {
         let mut by_shard = BTreeMap::<_, Uses>::new();
@@ -163,11 +172,11 @@ impl Sessions {
         InUse::new(&self.holdings, session)
     }
 
-    /// An engine has found `chunk` by its key, as the last of a prefix. That is a use of the chain that lists it.
+    /// An engine has found or put `chunk` by its key. That is a use of its chain, whichever session has used it since.
     pub(crate) fn note_hit(&self, chunk: ChunkId) {
-        if let Some(chain) =
-            self.holdings.store.memory().last_user(chunk).filter(|it| it.as_chain().is_some())
-        {
+        let memory = self.holdings.store.memory();
+        let last = memory.last_user(chunk).filter(|it| it.as_chain().is_some());
+        for chain in last.into_iter().chain(memory.first_chain(chunk)) {
             self.holdings.copies.borrow_mut().edit(&chain, |copy| copy.touch(self.now()));
         }
     }

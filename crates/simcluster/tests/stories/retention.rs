@@ -55,6 +55,12 @@ fn a_use_outlasts_a_host_that_is_killed_soon_after_a_move() {
 }
 
 #[test]
+fn a_use_outlasts_a_host_that_is_killed_as_a_move_returns() {
+    let moved = async |sim: &Sim| Ok(sim.cache(0).move_to("agent", &sim.name(1)).await?);
+    story(async move || a_use_counts_after(moved).await);
+}
+
+#[test]
 fn a_cancelled_retention_does_not_replace_a_later_one() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;

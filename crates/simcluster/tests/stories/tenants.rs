@@ -279,6 +279,66 @@ fn a_retention_deletes_what_lies_idle_and_keeps_a_prefix_that_is_in_use() {
 }
 
 #[test]
+fn a_retention_keeps_a_prompt_in_use_that_a_freed_session_had_used_last() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let own = cache(&sim, 0, "acme");
+        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(10))).await?;
+        own.put(blocks(0..8)).await?;
+        let session = own.open("agent").await?;
+        session.append(blocks(0..8)).await?;
+        drop(session.resolve().await?);
+        own.free("agent").await?;
+
+        for _ in 0..30 {
+            assert_eq!(own.resolve(&keys(0..8)).await?.len(), 8);
+            sim.rest(1).await;
+        }
+
+        sim.rest(20).await;
+        assert_eq!(own.resolve(&keys(0..8)).await?.len(), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_retention_counts_from_the_last_put() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let own = cache(&sim, 0, "acme");
+        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(20))).await?;
+
+        for _ in 0..2 {
+            own.put(blocks(0..4)).await?;
+            sim.rest(15).await;
+        }
+
+        assert_eq!(own.resolve(&keys(0..4)).await?.len(), 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn byte_hours_are_written_soon_after_etcd_is_back() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        cache(&sim, 0, "acme").put(blocks(0..4)).await?;
+        sim.rest(270).await;
+        (0..3).for_each(|host| sim.cut_off_etcd(host));
+        sim.rest(130).await;
+        sim.heal();
+        sim.rest(60).await;
+
+        (0..3).for_each(|host| sim.kill(host));
+        (0..3).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+
+        assert!(info(&sim, "acme").await?.byte_hours.is_some_and(|it| it.memory > 0));
+        Ok(())
+    });
+}
+
+#[test]
 fn what_has_ended_is_explained_as_evicted_or_as_expired() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(1)).await;

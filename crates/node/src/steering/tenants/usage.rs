@@ -14,6 +14,7 @@ use super::{Question, Tenants};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 const WRITE_INTERVAL: Duration = Duration::from_secs(300);
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 impl Tenants {
     pub(super) async fn report_usage(self: Rc<Self>) {
@@ -39,12 +40,14 @@ impl Tenants {
     }
 
     pub(super) async fn write_usage(self: Rc<Self>) {
+        let mut pause = WRITE_INTERVAL;
         loop {
-            sleep(WRITE_INTERVAL).await;
+            sleep(std::mem::replace(&mut pause, WRITE_INTERVAL)).await;
             let mut owed = self.unwritten.take();
             if let Err(error) = self.catalog.add_usage(&mut owed).await {
                 tracing::warn!(%error, "tenants' byte-hours wait for the metadata store");
                 self.count(owed);
+                pause = RETRY_PAUSE;
             }
         }
     }

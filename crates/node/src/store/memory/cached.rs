@@ -55,6 +55,9 @@ impl Memory {
         table.tag_mut(entry).keyed += u32::from(is_keyed);
         if is_keyed && table.get(entry).tag.keyed == 1 {
             table.update(entry, |tag, content| self.set_keyed_in(entry, tag, content, keyed_in));
+            if session.namespace.tenant().is_some() {
+                self.first_chains.borrow_mut().insert(chunk.id, session.clone());
+            }
         }
         let (class, is_announced) = (Cell::new(class), Cell::new(false));
         Cached { memory: self.clone(), entry, class, is_announced, is_keyed, has_stripe }
@@ -251,6 +254,11 @@ impl Memory {
         self.residency.borrow().table.get(*self.entries.borrow().get(&chunk)?).session().cloned()
     }
 
+    /// The chain that made a tenant's chunk one that is found here by its keys.
+    pub(crate) fn first_chain(&self, chunk: ChunkId) -> Option<Arc<SessionId>> {
+        self.first_chains.borrow().get(&chunk).cloned()
+    }
+
     /// Something has become evictable.
     fn wake(&self) {
         if self.is_serving_waiters.get() {
@@ -370,6 +378,7 @@ impl Drop for Cached {
         if let Some(chunk) = tag.and_then(|tag| tag.chunk) {
             memory.entries.borrow_mut().remove(&chunk);
             memory.further_stripes.borrow_mut().remove(&chunk);
+            memory.first_chains.borrow_mut().remove(&chunk);
         }
         memory.wake();
     }

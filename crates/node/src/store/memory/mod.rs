@@ -52,6 +52,8 @@ pub struct Memory {
     entries: RefCell<HashMap<ChunkId, EntryId>>,
     /// The stripes of chunks beside those in their tags. Equal chunks that were appended apart may be in different groups.
     further_stripes: RefCell<HashMap<ChunkId, BTreeSet<Stripe>>>,
+    /// See [`Self::first_chain`].
+    first_chains: RefCell<HashMap<ChunkId, Arc<SessionId>>>,
     keys: Rc<KeyIndex>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
     /// The namespaces that an engine has just left.
@@ -136,6 +138,7 @@ impl Memory {
             residency,
             entries,
             further_stripes: RefCell::default(),
+            first_chains: RefCell::default(),
             keys,
             quotas,
             left: RefCell::default(),
