@@ -1,9 +1,10 @@
 //! Keeping only the last versions of a model, on disks and in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tensorkeel_core::engine::{ModelsRequest, Request, Response, Rollout, WeightsRequest, WeightsResponse};
 use tensorkeel_core::weights::{ModelName, VersionName};
 use tensorkeel_core::{Error, Name, Result};
@@ -13,6 +14,7 @@ use crate::connection::{Effect, answered};
 
 /// How often in a row a prune may find that the model has changed.
 const RACES: u32 = 64;
+const NODES_AT_ONCE: usize = 32;
 
 impl Client {
     /// Deletes the saved versions before the last `keep_last`, oldest first, and returns them.
@@ -46,7 +48,7 @@ impl Client {
         Err(Error::Unconfirmed(format!("the record of {name} keeps changing")))
     }
 
-    /// Withdraws from `nodes` all versions but `current`, the last `keep_last - 1` others, and those that an alias names.
+    /// Withdraws from each of `nodes` all versions but `current`, its last `keep_last - 1` others, and those that an alias names.
     ///
     /// A version that is newer than `current` goes only if it was [in use](Self::versions_in_use) `before` the rollout.
     pub async fn withdraw_older(
@@ -58,15 +60,31 @@ impl Client {
         before: &BTreeSet<VersionName>,
     ) -> Result<Vec<Rollout>> {
         let name: ModelName = model.parse()?;
-        let (mut models, in_use) = futures::try_join!(self.models(), self.versions_in_use(model, nodes))?;
-        let mut record = models.remove(&name).unwrap_or_default();
+        let record = self.models().await?.remove(&name).unwrap_or_default();
+        let mut users = BTreeMap::<_, Vec<Name>>::new();
+        for few in nodes.chunks(NODES_AT_ONCE) {
+            let questions = Vec::from_iter(few.chunks(1).map(|node| self.versions_in_use(model, node)));
+            for (in_use, node) in try_join_all(questions).await?.into_iter().zip(few) {
+                users.entry(in_use).or_default().push(node.clone());
+            }
+        }
         let is_newer = |version: &VersionName| record.saved_in.get(version) > record.saved_in.get(current);
-        record.versions.retain(|it, _| in_use.contains(it) && (before.contains(it) || !is_newer(it)));
-        // It may be an old version to which the nodes go back.
-        record.saved_in.insert(current.clone(), u64::MAX);
+        let mut surplus = BTreeMap::<_, Vec<Name>>::new();
+        for (in_use, nodes) in users {
+            let mut theirs = record.clone();
+            theirs.versions.retain(|it, _| in_use.contains(it) && (before.contains(it) || !is_newer(it)));
+            // It may be an old version to which the nodes go back.
+            theirs.saved_in.insert(current.clone(), u64::MAX);
+            for version in theirs.superseded(keep_last) {
+                surplus
+                    .entry((record.saved_in.get(&version), version))
+                    .or_default()
+                    .extend_from_slice(&nodes);
+            }
+        }
         let mut withdrawals = Vec::new();
-        for version in record.superseded(keep_last) {
-            withdrawals.push(self.withdraw(model, version.as_str(), nodes).await?);
+        for ((_, version), nodes) in surplus {
+            withdrawals.push(self.withdraw(model, version.as_str(), &nodes).await?);
         }
         Ok(withdrawals)
     }

@@ -57,6 +57,8 @@ pub struct Vitals {
     pub disk_used_bytes: u64,
     /// Its drives that take no writes, or were slow recently.
     pub troubled_drives: u32,
+    /// Its saved shards of weights that are short of a copy.
+    pub unsettled_shards: u64,
     /// Sessions whose home is there.
     pub home_sessions: u64,
     /// Other sessions with a copy there.

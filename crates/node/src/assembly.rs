@@ -101,7 +101,7 @@ async fn serve(
         .map_err(NodeError::doing(format!("listen on {}", config.socket.display())))?;
     let disk = Disk::load(&config.data_dir).map_err(NodeError::doing("read the saved weights"))?;
 
-    let joined = membership::join(&catalog, &config, address, security.as_ref()).await?;
+    let joined = membership::join(&catalog, &config, &listener, address, security.as_ref()).await?;
     let me = joined.member.id;
     tracing::info!(name = %config.name, id = ?me, address = joined.member.address, "joined");
     spawn_local(catalog.clone().keep_watermark(config.data_dir.clone()));
@@ -143,6 +143,7 @@ async fn serve(
     let known = directory.clone();
     let owns_first_shard =
         move || known.machine().topology().shard_at(Slot(0)).is_some_and(|it| it.owner == me);
+    spawn_local(saves.clone().abandon_unheld(config.upkeep.abandon_after, owns_first_shard.clone()));
     spawn_local(saves.clone().rescue_versions(is_back, owns_first_shard));
     let damaged_chunks = Rc::new(Cell::new(0));
     let weights = Weights::start(

@@ -1,16 +1,16 @@
 //! Joins the cluster, and follows its members and shard records from then on.
 
 use std::fs::{File, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use tensorkeel_catalog::{Applicant, Catalog, CatalogError, Joined, Update, Watermark};
 use tensorkeel_core::{Member, Name};
-use tensorkeel_transport::{Links, Security, finds_other_release};
+use tensorkeel_transport::{Links, Listener, Security, finds_other_release};
 use tokio::time::{sleep, timeout};
 
 use crate::directory::Directory;
@@ -21,7 +21,7 @@ use crate::weights::Weights;
 use crate::{Config, NodeError};
 
 const JOIN_RETRY: Duration = Duration::from_millis(250);
-/// How many members are asked whether they still run an earlier release, and how long they have to answer.
+/// How many members are asked at once whether they still run an earlier release, and how long they have to answer.
 const PROBED_MEMBERS: usize = 32;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host without shards takes a burst of changes together, since each batch costs it a pass over the shards.
@@ -33,8 +33,15 @@ const MAX_WARD_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) fn lock(data_dir: &Path) -> Result<File, NodeError> {
     let failed = NodeError::doing(format!("use {}", data_dir.display()));
     // Whoever can open the file, even to read it, can keep the node from starting.
-    let open =
-        || File::options().write(true).create(true).truncate(true).mode(0o600).open(data_dir.join("lock"));
+    let path = data_dir.join("lock");
+    // A disk that has turned read-only may still have the last copy of some weights.
+    let open = || {
+        let created = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        created.or_else(|error| match error.kind() {
+            ErrorKind::ReadOnlyFilesystem => File::open(&path).or(Err(error)),
+            _ => Err(error),
+        })
+    };
     let file = std::fs::create_dir_all(data_dir)
         .and_then(|()| open())
         .inspect(|file| drop(file.set_permissions(Permissions::from_mode(0o600))))
@@ -52,6 +59,7 @@ pub(crate) async fn is_known(catalog: &Catalog, name: &Name) -> bool {
 pub(crate) async fn join(
     catalog: &Catalog,
     config: &Config,
+    listener: &Listener,
     address: String,
     security: Option<&Security>,
 ) -> Result<Joined, NodeError> {
@@ -71,13 +79,8 @@ pub(crate) async fn join(
         remembered,
     };
     loop {
-        let outcome = match earlier_release(catalog, &config.name, security).await {
-            Ok(Some(member)) => {
-                tracing::warn!(%member, "waiting for a member that runs an earlier release: stop the whole cluster to upgrade it");
-                sleep(PROBE_TIMEOUT).await;
-                continue;
-            }
-            Ok(None) => catalog.join(&applicant).await,
+        let outcome = match outwait_earlier_release(catalog, &config.name, listener, security).await {
+            Ok(()) => catalog.join(&applicant).await,
             Err(error) => Err(error),
         };
         match outcome {
@@ -96,21 +99,55 @@ pub(crate) async fn join(
     }
 }
 
-/// A member that would lose etcd if this node joined. So a rolling upgrade stops at its first host, and can be undone.
-async fn earlier_release(
+/// Waits while a member may run that would lose etcd if this node joined. So a rolling upgrade stops at its first host,
+/// and can be undone.
+async fn outwait_earlier_release(
     catalog: &Catalog,
     me: &Name,
+    listener: &Listener,
     security: Option<&Security>,
-) -> Result<Option<Name>, CatalogError> {
-    let mut members = catalog.members_of_earlier_format().await?;
-    members.retain(|member| member.name != *me);
-    members.sort_by_key(|member| (member.silent, member.stopping));
-    let probe = async |member: Member| {
-        let found = timeout(PROBE_TIMEOUT, finds_other_release(&member.address, security)).await;
-        matches!(found, Ok(Ok(true))).then_some(member.name)
-    };
-    let probes: FuturesUnordered<_> = members.into_iter().take(PROBED_MEMBERS).map(probe).collect();
-    Ok(probes.filter_map(std::future::ready).next().await)
+) -> Result<(), CatalogError> {
+    loop {
+        let mut members = catalog.members_of_earlier_format().await?;
+        members.retain(|member| member.name != *me);
+        if members.is_empty() {
+            return Ok(());
+        }
+        let have_stopped = async {
+            match earlier_release(members, security).await {
+                Some((member, true)) => {
+                    tracing::warn!(%member, "waiting for a member that runs an earlier release: stop the whole cluster to upgrade it")
+                }
+                Some((member, false)) => {
+                    tracing::warn!(%member, "waiting for a silent member that may run an earlier release: stop it, or forget it if its host is gone")
+                }
+                None => return true,
+            }
+            sleep(PROBE_TIMEOUT).await;
+            false
+        };
+        // Nodes that are upgraded together must not wait for each other.
+        tokio::select! {
+            have_stopped = have_stopped => if have_stopped { return Ok(()) },
+            Ok(()) = listener.turn_callers_away() => {}
+        }
+    }
+}
+
+/// One of `members` that may still run, and whether it has answered.
+async fn earlier_release(mut members: Vec<Member>, security: Option<&Security>) -> Option<(Name, bool)> {
+    let has_left = |member: &Member| member.silent || member.has_announced_stop();
+    members.sort_by_key(|member| (member.silent, member.has_announced_stop()));
+    members.truncate(PROBED_MEMBERS.max(members.iter().filter(|it| !has_left(it)).count()));
+    let probe =
+        async |member: Member| match timeout(PROBE_TIMEOUT, finds_other_release(&member.address, security))
+            .await
+        {
+            Ok(Ok(runs)) => runs.then_some((member.name, true)),
+            _ => (!has_left(&member)).then_some((member.name, false)),
+        };
+    let probes = stream::iter(members).map(probe).buffer_unordered(PROBED_MEMBERS);
+    probes.filter_map(std::future::ready).next().await
 }
 
 /// A host whose disk fails or hangs still takes part. etcd's own mark keeps earlier releases off it.

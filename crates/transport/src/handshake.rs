@@ -147,9 +147,15 @@ impl From<Refusal> for io::Error {
 
 /// Whether a node that has joined answers at `address`, and may be of a release with which this one cannot work.
 ///
-/// With `security`, any node that has a certificate of this cluster counts.
+/// With `security`, any node that has a certificate of this cluster counts. It fails if the host is out of reach.
 pub async fn finds_other_release(address: &str, security: Option<&Security>) -> io::Result<bool> {
-    let mut socket = TcpStream::connect(address).await?;
+    match TcpStream::connect(address).await {
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(false),
+        socket => Ok(is_other_release(socket?, security).await.unwrap_or(false)),
+    }
+}
+
+async fn is_other_release(mut socket: TcpStream, security: Option<&Security>) -> io::Result<bool> {
     if let Some(security) = security {
         return security.call(&socket, &Handshakes::default()).await.map(|_| true);
     }

@@ -104,6 +104,14 @@ impl Listener {
         Self { streams_only: true, ..self }
     }
 
+    /// Hangs up on every caller, who can then tell this process from one that is paused. It returns only to fail.
+    pub async fn turn_callers_away(&self) -> io::Result<()> {
+        let listener = TcpListener::from_std(self.socket.try_clone()?)?;
+        loop {
+            listener.accept().await?;
+        }
+    }
+
     /// The address that was bound.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()

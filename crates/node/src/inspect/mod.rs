@@ -190,16 +190,19 @@ impl Inspector {
     }
 
     /// That reads the whole catalog, so only the group of the first shard does it, and the first owner that runs.
+    /// If none does, it falls to the first other member.
     async fn counts_losses(&self) -> bool {
         let me = self.admin.links.id();
         let shards = Vec::from_iter(self.admin.directory.machine().topology().shards().cloned());
         if shards.first().is_some_and(|first| first.members().any(|node| node == me)) {
             return true;
         }
-        let Some(own) = shards.iter().position(|config| config.owner == me) else { return false };
-        let mut asked = BTreeSet::new();
-        for owner in shards[..own].iter().map(|config| config.owner).filter(|&owner| asked.insert(owner)) {
-            if self.admin.saves.silent_among([owner]).await.is_empty() {
+        let (owners, mut seen) = (shards.iter().map(|config| config.owner), BTreeSet::new());
+        let ahead = owners.chain(self.members()).take_while(|&node| node != me);
+        let ahead = Vec::from_iter(ahead.filter(|&node| seen.insert(node)));
+        let Some((first, rest)) = ahead.split_at_checked(1) else { return true };
+        for few in [first].into_iter().chain(rest.chunks(PEERS_AT_ONCE)) {
+            if self.admin.saves.silent_among(few.iter().copied()).await.len() < few.len() {
                 return false;
             }
         }
@@ -230,6 +233,7 @@ impl Inspector {
             disk_capacity_bytes: status.disk.capacity_bytes,
             disk_used_bytes: status.disk.used_bytes,
             troubled_drives: status.disk.failed_drives.max(status.disk.slow_drives),
+            unsettled_shards: status.unsettled_shards,
             home_sessions: status.home_sessions,
             spare_sessions: status.spare_sessions,
             takeovers: status.takeovers,

@@ -37,6 +37,8 @@ const RACES: usize = 4;
 pub(crate) struct LastCopies {
     saves: Rc<Saves>,
     at_stake: RefCell<BTreeSet<PlacementGroupId>>,
+    /// A directory could not be listed, and no record says what it has.
+    has_unknown_files: Cell<bool>,
     /// The records of their uploads, where any are known.
     shipments: RefCell<BTreeMap<UploadId, Shipment>>,
     /// Who keeps or has taken which. Without etcd, no record says so.
@@ -52,9 +54,10 @@ impl LastCopies {
     /// From now on no other node relies on this one's disk. Everything on it is at stake until the first survey.
     pub(crate) fn begin(saves: Rc<Saves>) -> Self {
         saves.disk().begin_to_stop();
+        let has_unknown_files = Cell::new(saves.has_unreadable_folder());
         let at_stake = RefCell::new(BTreeSet::from_iter(saves.disk().placement_groups()));
         let (shipments, taken_by, absent, is_etcd_slow, is_etcd_down) = Default::default();
-        Self { saves, at_stake, shipments, taken_by, absent, is_etcd_slow, is_etcd_down }
+        Self { saves, at_stake, has_unknown_files, shipments, taken_by, absent, is_etcd_slow, is_etcd_down }
     }
 
     /// The versions of which this node has, or may have, the last live copy.
@@ -64,7 +67,9 @@ impl LastCopies {
             Some(Shipment { upload, .. }) => format!("{}@{}", upload.model, upload.version),
             None => format!("the upload {id}"),
         };
-        Vec::from_iter(BTreeSet::from_iter(uploads.into_iter().map(name)))
+        let unknown =
+            self.has_unknown_files.get().then(|| "weights in a folder that cannot be listed".into());
+        Vec::from_iter(BTreeSet::from_iter(uploads.into_iter().map(name).chain(unknown)))
     }
 
     /// Has those that keep this node's files read them, while it can still mend theirs. The next survey learns the outcome.
@@ -77,8 +82,12 @@ impl LastCopies {
 
     /// Finds out what no other host keeps. Returns whether there is any.
     pub(crate) async fn survey(&self) -> bool {
-        let held = self.saves.disk().placement_groups();
+        let disk = self.saves.disk();
+        let (is_root_unreadable, unreadable, held) =
+            (disk.is_root_unreadable(), disk.unreadable(), disk.placement_groups());
         let irrelevant = self.read_records(held.iter().map(|id| id.upload).collect()).await;
+        let is_unknown = |id: &PlacementGroupId| !self.shipments.borrow().contains_key(&id.upload);
+        self.has_unknown_files.set(is_root_unreadable || unreadable.iter().any(is_unknown));
         let is_at_stake = async |id: PlacementGroupId| {
             let order = self.order(id).filter(|_| !irrelevant.contains(&id.upload))?;
             let taken_by = self.taken_by.borrow().get(&id).map(|node| node.key);
@@ -141,6 +150,7 @@ impl LastCopies {
     pub(crate) fn leave_in_place(&self) {
         info!(versions = ?self.versions(), "no node stays, so saved weights remain on this disk");
         self.at_stake.take();
+        self.has_unknown_files.set(false);
         self.saves.is_handing_over.set(false);
     }
 
@@ -208,7 +218,11 @@ impl LastCopies {
         // A part that is not listed was still arriving, and has earned no receipt.
         let is_listed = record.holders.iter().any(|holder| holder.key == me.key);
         let has = |blob| disk.has(&blob);
-        let counts = if is_listed { record.files().any(has) } else { record.files().all(has) };
+        let counts = if is_listed {
+            record.files().any(has) || disk.unreadable().contains(&id)
+        } else {
+            record.files().all(has)
+        };
         counts.then(|| self.saves.order(upload, record, [me.key]))
     }
 

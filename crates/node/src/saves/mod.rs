@@ -23,6 +23,7 @@ mod roster;
 mod salvage;
 #[cfg(test)]
 mod tests;
+mod unheld;
 mod unrecorded;
 mod wire;
 mod writers;
@@ -32,6 +33,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use tensorkeel_catalog::{Catalog, Touched};
@@ -45,7 +47,7 @@ use tensorkeel_protocol::saving::{Holding, Hosts, Question};
 use tensorkeel_transport::{Service, Streams};
 use tokio::sync::watch;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::audience::{Audience, News, SIGN_UP_PERIOD};
 pub(crate) use self::disk::{Disk, ShardFile};
@@ -66,6 +68,8 @@ use crate::engines::Listener;
 const CONCURRENT_PINGS: usize = 16;
 /// How many nodes are asked at once when any member may be the one that is sought.
 const CONCURRENT_QUESTIONS: usize = 64;
+/// How often a directory that could not be listed is tried again.
+const LISTING_RETRY: Duration = Duration::from_secs(1);
 
 /// This node's part in keeping weights. A node that holds none has no thread, timer or watch for it.
 pub(crate) struct Saves {
@@ -119,7 +123,20 @@ impl Saves {
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
         spawn_local(Repairer::new(saves.clone(), config.upkeep, IdleUploads::load(&config.data_dir)).run());
+        spawn_local(saves.clone().finish_listing());
         Ok(saves)
+    }
+
+    async fn finish_listing(self: Rc<Self>) {
+        while self.has_unreadable_folder() {
+            sleep(LISTING_RETRY).await;
+            let disk = self.disk().clone();
+            blocking(move || disk.list_again()).await;
+        }
+    }
+
+    fn has_unreadable_folder(&self) -> bool {
+        self.disk().is_root_unreadable() || !self.disk().unreadable().is_empty()
     }
 
     /// To be called when a member has joined, restarted, begun to drain or been forgotten.
@@ -213,9 +230,11 @@ impl Saves {
 
     /// Of how many saved shards this node has a copy that may matter, as etcd says now. The tally may lag behind that.
     pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<u64> {
+        // A directory that cannot be listed counts as one shard, unless a record says what it has.
+        let (is_root_unreadable, unreadable) = (self.disk().is_root_unreadable(), self.disk().unreadable());
         let (held, hosts) =
             (BTreeSet::from_iter(self.disk().placement_groups()), self.hosts(&BTreeSet::new()));
-        let (mut shards, mut unrecorded) = (0, Vec::new());
+        let (mut shards, mut unrecorded) = (u64::from(is_root_unreadable), Vec::new());
         for id in held.iter().map(|placement_group| placement_group.upload).collect::<BTreeSet<_>>() {
             let shipment = within(deadline, self.models.shipment(id)).await??;
             if shipment.is_none() {
@@ -228,12 +247,19 @@ impl Saves {
             shards += needed.map(|placement_group| placement_group.shards().count() as u64).sum::<u64>();
         }
         // No other version with the same files releases them. That may be deleted, now or in a newer backup.
-        let shards_of = |id| self.disk().blobs_of(id).len().saturating_sub(1) as u64;
+        let shards_of = |id| {
+            self.disk().blobs_of(id).len().saturating_sub(1) as u64 + u64::from(unreadable.contains(&id))
+        };
         Ok(shards + unrecorded.into_iter().map(shards_of).sum::<u64>())
     }
 
     /// What a drain should know about the files here.
     pub(crate) fn obstacle(&self) -> Option<String> {
+        if self.has_unreadable_folder() {
+            return Some(
+                "a folder of saved weights cannot be listed: mend the one that the node's log names".into(),
+            );
+        }
         self.tally.get().unrecorded.map(|upload| {
             format!(
                 "etcd has no record of the upload {upload}, which a newer backup may list: two other hosts must \

@@ -118,6 +118,7 @@ impl Followed {
 enum Done {
     Saved { listed: Vec<NodeId>, settled: bool, receipts: Vec<NodeId>, outcome: Result<(), Setback> },
     Unsaved { is_whole: bool },
+    Unrecorded,
 }
 
 impl Repairer {
@@ -437,8 +438,8 @@ impl Repairer {
             return;
         }
         let disk = self.saves.disk().clone();
-        let placement_groups =
-            Vec::from_iter(disk.placement_groups().into_iter().filter(|&id| self.records(id).is_some()));
+        let is_kept = |&id: &PlacementGroupId| self.records(id).is_some() || self.as_unrecorded(id).is_some();
+        let placement_groups = Vec::from_iter(disk.placement_groups().into_iter().filter(is_kept));
         let Some(&id) = placement_groups.iter().find(|&&id| Some(id) > last).or(placement_groups.first())
         else {
             self.scrub.1 = Instant::now() + self.upkeep.scrub_interval;
@@ -509,6 +510,10 @@ impl Repairer {
                 }
                 self.learn(id, &listed, settled, outcome);
             }
+            Done::Unrecorded => {
+                self.suspect.remove(&id);
+                self.resting.insert(id);
+            }
             Done::Unsaved { is_whole } => {
                 self.suspect.remove(&id);
                 self.incomplete.extend((!is_whole).then_some(id));
@@ -560,9 +565,9 @@ impl Repairer {
             // One is the manifest.
             tally.saved_shards += blobs.len() as u64 - 1;
             tally.unrecorded = Some(id.upload);
-            // Without a record there is nothing to mend them from, and the copy verifies them anyway.
-            self.suspect.remove(&id);
             if is_draining {
+                // The copy verifies them.
+                self.suspect.remove(&id);
                 others.insert(id);
                 forwards.push(id);
             }
@@ -587,7 +592,10 @@ impl Repairer {
     /// The work that can be done on a placement group now, if any.
     fn begin(&self, id: PlacementGroupId, hosts: &Hosts) -> Option<LocalBoxFuture<'static, Done>> {
         if let Some(placement_group) = self.as_unrecorded(id) {
-            return self.begin_to_pass_on(placement_group, hosts);
+            return match self.suspect.contains(&id) {
+                true => Some(self.begin_to_mend_unrecorded(id)),
+                false => self.begin_to_pass_on(placement_group, hosts),
+            };
         }
         let (saves, me, (upload, record)) =
             (self.saves.clone(), self.saves.replica_writer.me, self.records(id)?);
@@ -633,6 +641,15 @@ impl Repairer {
             Done::Saved { listed, settled: holders.is_some(), receipts, outcome }
         };
         Some(job.boxed_local())
+    }
+
+    fn begin_to_mend_unrecorded(&self, id: PlacementGroupId) -> LocalBoxFuture<'static, Done> {
+        let saves = self.saves.clone();
+        let job = async move {
+            unrecorded::mend(&saves, id).await;
+            Done::Unrecorded
+        };
+        job.boxed_local()
     }
 
     /// The work on files without a record. A drain moves them to two other hosts, under the same name.

@@ -13,7 +13,7 @@ use tensorkeel_protocol::saving::{Holding, Question};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::order::Keep;
+use super::order::{Keep, Patient};
 use super::{CONCURRENT_QUESTIONS, Saves, blocking};
 
 /// What is known of one placement group.
@@ -46,11 +46,7 @@ pub(super) async fn keep_copies<T>(saves: &Saves, tick: Duration, grace: Duratio
         for order in orders {
             let id = order.placement_group;
             let answers = answers.remove(&id).unwrap_or_default();
-            // An operator may have removed them.
-            if answers.get(&me).is_some_and(|own| !own.is_whole())
-                && let Some(lock) = saves.disk().try_lock(id)
-                && blocking(|| lock.forget_if_gone()).await
-            {
+            if answers.get(&me).is_some_and(|own| !own.is_whole()) && forget_if_removed(saves, id).await {
                 continue;
             }
             let copies =
@@ -70,6 +66,24 @@ pub(super) async fn keep_copies<T>(saves: &Saves, tick: Duration, grace: Duratio
         }
         saves.short_unrecorded_shards.set(short_shards);
     }
+}
+
+/// Verifies this node's files of `id`, and replaces damaged ones from any member. If that fails, they count as no copy.
+pub(super) async fn mend(saves: &Saves, id: PlacementGroupId) {
+    if forget_if_removed(saves, id).await {
+        return;
+    }
+    let Some(order) = saves.order_unrecorded(id) else { return };
+    let sources = (saves.members)().iter().filter(|it| !it.transient).map(|it| it.id).collect();
+    if let Err(refusal) = saves.ask(saves.replica_writer.me, Keep { sources, ..order }, Patient).await {
+        warn!(upload = %id.upload, %refusal, "cannot mend weights of which etcd has no record");
+    }
+}
+
+/// Returns whether an operator has removed the directory.
+async fn forget_if_removed(saves: &Saves, id: PlacementGroupId) -> bool {
+    let Some(lock) = saves.disk().try_lock(id) else { return false };
+    blocking(|| lock.forget_if_gone()).await
 }
 
 /// The answers about each placement group, and the nodes that are silent or stopping.

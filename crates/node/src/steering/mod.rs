@@ -112,6 +112,7 @@ impl Steering {
             rules: rules.clone(),
             writes: RefCell::default(),
             unwritten: RefCell::default(),
+            writing: Default::default(),
         }
         .start();
         spawn_local(tenants.clone().keep_shares(links.clone()));

@@ -42,6 +42,8 @@ pub(super) struct Declared {
     /// The requests whose versions are being opened and that nothing has overtaken, oldest first.
     pending: RefCell<Vec<Weak<Key>>>,
     changed: Notify,
+    /// The file may have a declaration that has ended.
+    is_file_stale: Cell<bool>,
     ticket: Cell<Ticket>,
     /// The latest request to declare each version.
     asked_at: RefCell<BTreeMap<Key, Ticket>>,
@@ -75,7 +77,16 @@ impl Declared {
         });
         let entries = declarations.into_iter().map(|it| (key(&it.selection), (it, None))).collect();
         let (pending, changed, ticket, asked_at, began_at) = Default::default();
-        Self { path, entries: Mutex::new(entries), pending, changed, ticket, asked_at, began_at }
+        Self {
+            path,
+            entries: Mutex::new(entries),
+            is_file_stale: Cell::new(false),
+            pending,
+            changed,
+            ticket,
+            asked_at,
+            began_at,
+        }
     }
 
     pub(super) fn ticket(&self) -> Ticket {
@@ -139,6 +150,7 @@ impl Declared {
         let path = self.path.clone();
         let written =
             spawn_blocking(move || write(&path, &declarations)).await.expect("writing does not panic");
+        self.is_file_stale.update(|is_stale| is_stale && written.is_err());
         written.map_err(|error| Error::Unavailable(format!("cannot record the declaration: {error}")))
     }
 }
@@ -197,12 +209,16 @@ async fn remove(
     mut entries: MutexGuard<'_, Entries>,
     selection: &Selection,
 ) -> Result<()> {
-    if entries.contains_key(&key(selection)) {
-        weights.declared.save(others(&entries, selection).collect()).await?;
-        entries.remove(&key(selection));
-        weights.declared.changed.notify_one();
+    let declared = &weights.declared;
+    // The memory does not wait for a disk that is full.
+    if entries.remove(&key(selection)).is_some() {
+        declared.is_file_stale.set(true);
+        declared.changed.notify_one();
     }
-    weights.declared.overtake(&key(selection), None);
+    declared.overtake(&key(selection), None);
+    if declared.is_file_stale.get() {
+        declared.save(others(&entries, selection).collect()).await?;
+    }
     Ok(())
 }
 

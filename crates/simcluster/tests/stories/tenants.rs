@@ -319,6 +319,28 @@ fn a_retention_counts_from_the_last_put() {
 }
 
 #[test]
+fn byte_hours_do_not_fall_whichever_node_is_silent() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        cache(&sim, 0, "acme").put(blocks(0..1)).await?;
+        sim.rest(65).await;
+        let read = async |host| {
+            anyhow::Ok(sim.client(host).tenants().await?[0].byte_hours.context("none are listed")?.memory)
+        };
+        let before = read(0).await?;
+        assert!(before > 0);
+
+        for host in 0..3 {
+            sim.pause(host);
+            assert!(read((host + 1) % 3).await? >= before);
+            sim.resume(host);
+            sim.ready().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn byte_hours_are_written_soon_after_etcd_is_back() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;

@@ -23,6 +23,27 @@ async fn publish_and_delete(client: &Client, steps: std::ops::Range<u32>) -> Res
 }
 
 #[test]
+fn a_canary_takes_no_place_among_the_versions_that_other_nodes_keep() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        let (client, nodes) = (sim.client(0), [Name::new(&sim.name(0))?, Name::new(&sim.name(1))?]);
+        for (step, nodes) in [(1, &nodes[..]), (2, &nodes[..1]), (3, &nodes[..])] {
+            publish(&client, step, step).await?;
+            client.declare(MODEL, &step.to_string(), None, nodes).await?;
+        }
+        let before = client.versions_in_use(MODEL, &nodes).await?;
+
+        client.withdraw_older(MODEL, &"3".parse()?, 2.try_into()?, &nodes, &before).await?;
+
+        for (node, expected) in nodes.chunks(1).zip([["2", "3"], ["1", "3"]]) {
+            let kept = client.versions_declared_for(MODEL, node, Duration::ZERO).await?;
+            assert_eq!(Vec::from_iter(kept.iter().map(|it| it.as_str())), expected);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn deleted_versions_leave_the_record_and_keep_their_meaning_even_after_a_restore() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;

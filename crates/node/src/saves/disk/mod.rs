@@ -55,7 +55,7 @@ pub(crate) struct Disk {
     /// The directories above `root` have been fsynced since it was made.
     is_root_durable: AtomicBool,
     /// It could not be listed, so it may have any file.
-    is_root_unreadable: bool,
+    is_root_unreadable: AtomicBool,
     is_stopping: AtomicBool,
     index: Mutex<Index>,
     changed: Notify,
@@ -131,11 +131,7 @@ impl Disk {
         }
 
         let (is_root_durable, is_stopping, index, changed, calls, claims, hung_after) = Default::default();
-        let list = |dir: &Path| {
-            names_in(dir).inspect_err(|error| tracing::warn!(%error, "saved weights are damaged")).ok()
-        };
-        let folders = list(&root);
-        let is_root_unreadable = folders.is_none();
+        let is_root_unreadable = AtomicBool::new(true);
         let disk = Self {
             root,
             is_root_durable,
@@ -147,22 +143,60 @@ impl Disk {
             claims,
             hung_after,
         };
-        for placement_group in folders.iter().flatten().filter_map(|name| parse_placement_group(name)) {
-            let names = list(&disk.dir(placement_group));
-            disk.index.lock().placement_groups.entry(placement_group).or_default().is_unreadable =
-                names.is_none();
-            for name in names.into_iter().flatten() {
-                match parse_blob(&name) {
-                    Some(blob) => disk.index.lock().add(placement_group, blob),
-                    // One that stays is never read.
-                    None if name.ends_with(lock::UNFINISHED) => {
-                        _ = fs::remove_file(disk.dir(placement_group).join(name))
-                    }
-                    None => {}
-                }
+        let warn = |error: io::Error| tracing::warn!(%error, "saved weights are damaged");
+        disk.list_root().unwrap_or_else(warn);
+        disk.unreadable().into_iter().for_each(|id| disk.list(id).unwrap_or_else(warn));
+        Ok(Arc::new(disk))
+    }
+
+    /// Tries again to list what could not be listed, and has the repairer look after what it finds. Blocks.
+    pub(super) fn list_again(self: &Arc<Self>) {
+        if self.is_root_unreadable() {
+            _ = self.list_root();
+        }
+        for id in self.unreadable() {
+            // The lock is not taken in vain, since a placement group must rest before it is given up.
+            if names_in(&self.dir(id)).is_ok()
+                && let Some(_lock) = self.try_lock(id)
+                && self.list(id).is_ok()
+            {
+                self.take_on(id);
             }
         }
-        Ok(Arc::new(disk))
+    }
+
+    /// Whether the disk may have placement groups of which nothing is known.
+    pub(super) fn is_root_unreadable(&self) -> bool {
+        self.is_root_unreadable.load(Ordering::SeqCst)
+    }
+
+    /// The placement groups whose directories have yet to be listed.
+    pub(super) fn unreadable(&self) -> BTreeSet<PlacementGroupId> {
+        let index = self.index.lock();
+        index.placement_groups.iter().filter(|(_, it)| it.is_unreadable).map(|(&id, _)| id).collect()
+    }
+
+    fn list_root(&self) -> io::Result<()> {
+        for id in names_in(&self.root)?.iter().filter_map(|name| parse_placement_group(name)) {
+            self.index.lock().placement_groups.entry(id).or_default().is_unreadable = true;
+        }
+        self.is_root_unreadable.store(false, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Nobody else may be writing to `placement_group`.
+    fn list(&self, placement_group: PlacementGroupId) -> io::Result<()> {
+        let dir = self.dir(placement_group);
+        for name in names_in(&dir)? {
+            match parse_blob(&name) {
+                Some(blob) => self.index.lock().add(placement_group, blob),
+                // One that stays is never read.
+                None if name.ends_with(lock::UNFINISHED) => _ = fs::remove_file(dir.join(name)),
+                None => {}
+            }
+        }
+        self.index.lock().placement_groups.entry(placement_group).or_default().is_unreadable = false;
+        Ok(())
     }
 
     /// Whether `blob` is listed here. Only reading it tells whether it is intact.

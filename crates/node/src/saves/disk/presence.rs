@@ -45,6 +45,7 @@ impl Disk {
 
     /// Looks for the placement group's own file of `blob`, and has it mended if it should be there. Blocks.
     pub(super) fn look_at(&self, placement_group: PlacementGroupId, blob: Blob) -> Presence {
+        let is_root_unreadable = self.is_root_unreadable();
         let (is_listed, is_unreadable, damage) =
             match self.index.lock().placement_groups.get(&placement_group) {
                 Some(entry) => {
@@ -52,7 +53,7 @@ impl Disk {
                 }
                 None => (false, false, None),
             };
-        if !is_listed && !is_unreadable && !self.is_root_unreadable {
+        if !is_listed && !is_unreadable && !is_root_unreadable {
             return Presence::Absent;
         } else if !is_listed || self.is_hung() || self.check_threads().is_err() {
             return Presence::Unknown;

@@ -40,12 +40,16 @@ pub(crate) struct Tenants {
     pub(super) writes: RefCell<BTreeMap<Tenant, usize>>,
     /// What nodes have reported to this one, and etcd does not have yet.
     pub(super) unwritten: RefCell<BTreeMap<Tenant, ByteHours>>,
+    /// Of two writes of those at once, one would be lost.
+    pub(super) writing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Question {
-    /// What tenants hold on this node, and the byte-hours that it has yet to write.
+    /// What tenants hold on this node.
     Held,
+    /// Answer once etcd has the byte-hours that were counted here.
+    Write,
     /// Adopt these rules, and if the tenant is being erased, answer once its writes have ended.
     Adopt(Tenant, Rules),
     /// Its records have been freed. Answer once nothing of it is left.
@@ -71,14 +75,16 @@ impl Tenants {
         for (tenant, rules) in self.rules.current().tenants {
             entry(&mut all, tenant).rules = rules;
         }
-        // First, so that what is written meanwhile does not count twice.
-        let patience = ETCD_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 3);
-        let mut usage = timeout(patience, self.catalog.usage()).await.ok().and_then(|it| it.ok());
-        let answers = self.ask_all(Question::Held, deadline).await;
-        for held in answers.into_iter().filter_map(|(_, answer)| answer?.ok()).flatten() {
-            if let Some((usage, unwritten)) = usage.as_mut().zip(held.byte_hours) {
-                *usage.entry(held.tenant.clone()).or_default() += unwritten;
+        // Only what etcd has is listed, so no reading is below an earlier one, whoever fails in between.
+        let usage = async {
+            let patience = ETCD_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 3);
+            if let Some(counter) = self.counter() {
+                self.calls.call(counter, Question::Write, Instant::now() + patience).await;
             }
+            timeout(patience, self.catalog.usage()).await.ok().and_then(|it| it.ok())
+        };
+        let (usage, answers) = tokio::join!(usage, self.ask_all(Question::Held, deadline));
+        for held in answers.into_iter().filter_map(|(_, answer)| answer?.ok()).flatten() {
             let total = entry(&mut all, held.tenant);
             total.memory_bytes += held.memory_bytes;
             total.disk_bytes += held.disk_bytes;
@@ -92,11 +98,9 @@ impl Tenants {
 
     async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<Vec<TenantInfo>> {
         match question {
-            Question::Held => {
-                let mut all = self.held();
-                set_byte_hours(&mut all, &self.unwritten.borrow());
-                return Ok(all.into_values().collect());
-            }
+            Question::Held => return Ok(self.held().into_values().collect()),
+            // In a task, because a write that is given up loses its counts.
+            Question::Write => _ = spawn_local(async move { self.write_counts().await }).await,
             Question::Count(used) => self.count(used),
             Question::Adopt(tenant, rules) => self.adopt(&tenant, rules, deadline).await?,
             Question::Purge(tenant) => self.purge(&tenant, deadline).await?,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{ByteHours, Slot, Tenant};
+use tensorkeel_core::{ByteHours, NodeId, Slot, Tenant};
 use tokio::time::{Instant, sleep};
 
 use super::{Question, Tenants};
@@ -27,11 +27,14 @@ impl Tenants {
                     [held.memory_bytes, held.disk_bytes].map(|it| (it as f64 * hours) as u64);
                 (tenant, ByteHours { memory, disk })
             }));
-            let owner = self.directory.machine().topology().shard_at(Slot(0)).map(|it| it.owner);
-            if let Some(owner) = owner.filter(|_| !used.is_empty()) {
+            if let Some(owner) = self.counter().filter(|_| !used.is_empty()) {
                 self.calls.call(owner, Question::Count(used), last + SAMPLE_INTERVAL).await;
             }
         }
+    }
+
+    pub(super) fn counter(&self) -> Option<NodeId> {
+        self.directory.machine().topology().shard_at(Slot(0)).map(|it| it.owner)
     }
 
     pub(super) fn count(&self, used: BTreeMap<Tenant, ByteHours>) {
@@ -43,12 +46,19 @@ impl Tenants {
         let mut pause = WRITE_INTERVAL;
         loop {
             sleep(std::mem::replace(&mut pause, WRITE_INTERVAL)).await;
-            let mut owed = self.unwritten.take();
-            if let Err(error) = self.catalog.add_usage(&mut owed).await {
-                tracing::warn!(%error, "tenants' byte-hours wait for the metadata store");
-                self.count(owed);
+            if !self.write_counts().await {
                 pause = RETRY_PAUSE;
             }
         }
+    }
+
+    /// Returns whether etcd has them all.
+    pub(super) async fn write_counts(&self) -> bool {
+        let _writing = self.writing.lock().await;
+        let mut owed = self.unwritten.take();
+        let Err(error) = self.catalog.add_usage(&mut owed).await else { return true };
+        tracing::warn!(%error, "tenants' byte-hours wait for the metadata store");
+        self.count(owed);
+        false
     }
 }

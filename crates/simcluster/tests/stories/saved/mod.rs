@@ -4,6 +4,7 @@ mod exits;
 mod holders;
 mod prunes;
 mod restores;
+mod upkeep;
 mod verdicts;
 mod writers;
 

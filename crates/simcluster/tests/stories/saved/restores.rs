@@ -63,6 +63,23 @@ fn a_node_that_starts_late_undoes_no_forget() {
 }
 
 #[test]
+fn files_without_a_record_are_scrubbed() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--scrub-interval=10s")).await;
+        let older = sim.catalog().back_up().await?;
+        let (holders, _) = publish(&sim, 0, "1", "bytes").await?;
+        restore(&sim, &older, &[0, 1, 2, 3]).await?;
+        sim.rest(30).await;
+
+        damage(&sim, holders[0], "bytes")?;
+        sim.rest(30).await;
+
+        assert!(fs::read(&files_with(&sim, holders[0], "bytes")[0])?.starts_with(b"bytes"));
+        Ok(())
+    });
+}
+
+#[test]
 fn files_without_a_record_are_repaired() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4).arg("--repair-after=8s")).await;

@@ -7,7 +7,8 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use tensorkeel_catalog::{Catalog, CatalogError, Census, MemberHealth, Quorum, Watermark};
 use tensorkeel_client::Client;
-use tensorkeel_core::engine::DiskStatus;
+use tensorkeel_core::engine::{DiskStatus, NodeStatus};
+use tensorkeel_core::inspect::Overview;
 use tensorkeel_node::Config;
 
 use super::Finding;
@@ -34,10 +35,10 @@ pub(super) struct Node {
 pub(super) async fn node(config: &Config, is_named: bool) -> Node {
     let status = async {
         let client = Client::connect_lightly(&config.socket, TIMEOUT).await?.with_timeout(TIMEOUT);
-        let (status, lost) = tokio::join!(client.status(), lost_names(&client));
-        status.map(|status| (client.node(), (status, lost.unwrap_or_default())))
+        let (status, lost, overview) = tokio::join!(client.status(), lost_names(&client), client.overview());
+        status.map(|status| (client.node(), (status, lost.unwrap_or_default(), overview.ok())))
     };
-    let (status, lost) = match status.await {
+    let (status, lost, overview) = match status.await {
         Ok((name, _)) if is_named && name != config.name => {
             let found = Finding::new("socket", format!("{name} answers at {}", config.socket.display()));
             return Node { is_running: false, findings: vec![found.fail_if(true, "give another --socket")] };
@@ -55,18 +56,7 @@ pub(super) async fn node(config: &Config, is_named: bool) -> Node {
         Finding::new("node", status.why_not_ready().unwrap_or("ready"))
             .fail_if(!status.ready, UNSETTLED)
             .fail_if(status.refusal.is_some(), REFUSED),
-        Finding::new(
-            "weights",
-            format!(
-                "{}, {} short of a copy",
-                counted(status.saved_shards, "saved shard"),
-                status.unsettled_shards
-            ),
-        )
-        .warn_if(
-            status.unsettled_shards > 0,
-            "take no holder away until repair is done; it needs a second host",
-        ),
+        weights(&status, overview.as_ref()),
     ];
     if !lost.is_empty() {
         let found = format!("no copy is left of {}", lost.join(", "));
@@ -75,6 +65,23 @@ pub(super) async fn node(config: &Config, is_named: bool) -> Node {
     findings.extend(drives(&status.disk));
     findings.extend(status.rdma.as_ref().map(super::rdma::of_node));
     Node { is_running: true, findings }
+}
+
+/// Only a holder knows that its shards lack a copy, so every member has a say.
+fn weights(status: &NodeStatus, overview: Option<&Overview>) -> Finding {
+    let others = overview.iter().flat_map(|all| all.members.iter().filter(|it| it.name != all.node));
+    let doubts = others.filter_map(|member| match member.vitals.as_ref().map(|it| it.unsettled_shards) {
+        Some(0) => None,
+        Some(short) => Some(format!("; {short} short on {}", member.name)),
+        None => Some(format!("; no word from {}", member.name)),
+    });
+    let unasked = overview.is_none().then(|| "; no word from the other members".to_owned());
+    let doubts = String::from_iter(doubts.take(MAX_NAMED_MEMBERS).chain(unasked));
+    let (saved, short) = (counted(status.saved_shards, "saved shard"), status.unsettled_shards);
+    Finding::new("weights", format!("{saved}, {short} short of a copy{doubts}")).warn_if(
+        short > 0 || !doubts.is_empty(),
+        "take no holder away until repair is done; it needs a second host",
+    )
 }
 
 fn drives(disk: &DiskStatus) -> Option<Finding> {

@@ -99,3 +99,22 @@ async fn a_dead_host_is_found_by_the_doctor_and_forgotten() -> Result<()> {
     assert_eq!(diagnosis(&cluster, "quorum").await?["verdict"], "failure");
     Ok(())
 }
+
+#[tokio::test]
+async fn the_doctor_finds_weights_that_are_short_of_a_copy_on_other_hosts() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    succeed(&cluster, &["drain", "host-1"]).await?;
+    publish(&cluster, "1").await?;
+
+    cluster.kill(2).await?;
+    let folder = cluster.data_dir(2)?.join("weights-1");
+    std::fs::remove_dir_all(&folder)?;
+    std::fs::write(folder, "")?;
+    cluster.restart(2, tensorkeel_cluster::Disk::Same).await?;
+
+    eventually("the doctor names the holder", async || {
+        let finding = diagnosis(&cluster, "weights").await?;
+        Ok(finding["verdict"] == "warning" && finding["found"].to_string().contains("short on host-0"))
+    })
+    .await
+}

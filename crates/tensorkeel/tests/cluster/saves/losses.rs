@@ -121,3 +121,16 @@ async fn status_says_so_if_it_cannot_look_for_lost_versions() -> Result<()> {
     assert!(output.status.success() && String::from_utf8(output.stdout)?.contains("not checked"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_without_shards_counts_versions_if_no_other_runs() -> Result<()> {
+    let cluster = LocalCluster::start(options(3, &["--http=127.0.0.1:0", "--max-owners=3"])).await?;
+    Files::new(0..2).publish(&cluster.connect(0).await?, "1").await?;
+    cluster.add_host().await?;
+
+    for host in 0..3 {
+        cluster.kill(host).await?;
+    }
+
+    until_counted(&cluster, &[0, 1, 2], [0, 1]).await
+}

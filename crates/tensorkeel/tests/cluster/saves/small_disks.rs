@@ -5,6 +5,7 @@ use std::process::Command;
 use super::*;
 
 const SMALL_DISK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/saves/small-disk.sh");
+const READ_ONLY_DISK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/saves/read-only-disk.sh");
 
 /// `None` where a process cannot have mounts of its own.
 async fn start() -> Result<Option<LocalCluster>> {
@@ -77,5 +78,22 @@ async fn a_publish_is_spread_over_hosts_of_which_none_has_room_for_all() -> Resu
     placement_groups(3).publish(&cluster.connect(0).await?.with_timeout(TIMEOUT), "1").await?;
 
     assert!(is_off_host_1(&cluster, "1").await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_starts_on_a_read_only_disk_and_serves_the_last_copy() -> Result<()> {
+    let Some(cluster) = start().await? else { return Ok(()) };
+    let files = Files::new([1]);
+    files.publish(&cluster.connect(0).await?, "1").await?;
+    let client = cluster.connect(cluster.add_host().await?).await?.with_timeout(TIMEOUT);
+    cluster.kill(0).await?;
+    cluster.kill(1).await?;
+
+    cluster.set_binary(Path::new(READ_ONLY_DISK));
+    cluster.restart(0, tensorkeel_cluster::Disk::Same).await?;
+
+    let (name, bytes) = &files.0[0];
+    assert!(*client.weights(MODEL, "1").await?.shard(name).await? == bytes[..]);
     Ok(())
 }

@@ -1,0 +1,77 @@
+//! What becomes of versions beside disks that are full or cannot be listed.
+
+use tensorkeel_client::Name;
+use tensorkeel_simcluster::DriveFault;
+
+use super::*;
+
+#[test]
+fn a_holder_that_cannot_list_its_weights_is_not_safe_to_stop_until_it_can() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        let (holders, others) = publish(&sim, 0, "1", "bytes").await?;
+        let (holder, root) = (holders[0], root(&sim, holders[0]));
+        holders.iter().for_each(|&host| sim.kill(host));
+        sim.forget(holders[1]).await?;
+        fs::rename(&root, root.with_extension("aside"))?;
+        std::os::unix::fs::symlink("weights-1", &root)?;
+        sim.restart(holder);
+        sim.ready().await?;
+
+        assert!(sim.terminate(holder).await.is_err());
+        sim.restart(holder);
+        sim.ready().await?;
+        assert!(sim.drain(holder).await.is_err_and(|it| format!("{it:?}").contains("cannot be listed")));
+
+        fs::remove_file(&root)?;
+        fs::rename(root.with_extension("aside"), &root)?;
+        sim.drain(holder).await?;
+        sim.terminate(holder).await?;
+        assert_eq!(load(&sim, others[0], "1").await?, "bytes");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_publish_that_every_disk_has_refused_is_given_up() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--abandon-after=100s")).await;
+        (0..3).for_each(|host| sim.set_all_drives(host, Some(DriveFault::Full)));
+        assert!(publish(&sim, 0, "1", "bytes").await.is_err());
+        for host in 0..3 {
+            sim.set_all_drives(host, None);
+            fs::create_dir_all(root(&sim, host))?;
+        }
+        wipe(&sim, &[0, 1, 2]).await?;
+        let listed =
+            async || anyhow::Ok(sim.client(0).models().await?.values().flat_map(|it| &it.versions).count());
+        assert_eq!(listed().await?, 1);
+
+        sim.rest(210).await;
+
+        assert_eq!(listed().await?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_full_disk_keeps_no_withdrawn_version_in_memory_and_confirms_no_withdrawal() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (_, others) = publish(&sim, 0, "1", "bytes").await?;
+        let (client, nodes) = (sim.client(0), [Name::new(&sim.name(others[0]))?]);
+        client.declare(MODEL, "1", None, &nodes).await?;
+        let withdraws = async || {
+            anyhow::Ok(client.withdraw(MODEL, "1", &nodes).await?.replicas.iter().all(|it| it.1.is_ok()))
+        };
+        sim.set_all_drives(others[0], Some(DriveFault::Full));
+
+        assert_eq!([withdraws().await?, withdraws().await?], [false; 2]);
+        sim.rest(1).await;
+
+        assert!(client.versions_in_use(MODEL, &nodes).await?.is_empty());
+        sim.set_all_drives(others[0], None);
+        assert!(withdraws().await?);
+        Ok(())
+    });
+}
