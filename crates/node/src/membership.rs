@@ -202,3 +202,23 @@ pub(crate) async fn follow(
         None => NodeError::Removed,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::Incarnation;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_member_holds_up_an_upgrade_and_one_that_has_stopped_or_waits_too_does_not() {
+        let (listener, name) = (Listener::bind("127.0.0.1:0").unwrap(), Name::new("old").unwrap());
+        let member = Member::new(name.clone(), Incarnation(1), listener.local_addr().unwrap().to_string());
+
+        assert_eq!(earlier_release(vec![member.clone()], None).await, Some((name, false)));
+        assert_eq!(earlier_release(vec![Member { stopping: true, ..member.clone() }], None).await, None);
+        tokio::select! {
+            found = finds_other_release(&member.address, None) => assert!(!found.unwrap()),
+            failure = listener.turn_callers_away() => panic!("{failure:?}"),
+        }
+    }
+}

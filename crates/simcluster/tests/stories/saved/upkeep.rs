@@ -1,36 +1,9 @@
-//! What becomes of versions beside disks that are full or cannot be listed.
+//! What becomes of versions beside disks that are full.
 
 use tensorkeel_client::Name;
 use tensorkeel_simcluster::DriveFault;
 
 use super::*;
-
-#[test]
-fn a_holder_that_cannot_list_its_weights_is_not_safe_to_stop_until_it_can() {
-    story(async || {
-        let sim = Sim::start(Shape::in_memory(5)).await;
-        let (holders, others) = publish(&sim, 0, "1", "bytes").await?;
-        let (holder, root) = (holders[0], root(&sim, holders[0]));
-        holders.iter().for_each(|&host| sim.kill(host));
-        sim.forget(holders[1]).await?;
-        fs::rename(&root, root.with_extension("aside"))?;
-        std::os::unix::fs::symlink("weights-1", &root)?;
-        sim.restart(holder);
-        sim.ready().await?;
-
-        assert!(sim.terminate(holder).await.is_err());
-        sim.restart(holder);
-        sim.ready().await?;
-        assert!(sim.drain(holder).await.is_err_and(|it| format!("{it:?}").contains("cannot be listed")));
-
-        fs::remove_file(&root)?;
-        fs::rename(root.with_extension("aside"), &root)?;
-        sim.drain(holder).await?;
-        sim.terminate(holder).await?;
-        assert_eq!(load(&sim, others[0], "1").await?, "bytes");
-        Ok(())
-    });
-}
 
 #[test]
 fn a_publish_that_every_disk_has_refused_is_given_up() {

@@ -134,3 +134,30 @@ async fn a_host_without_shards_counts_versions_if_no_other_runs() -> Result<()> 
 
     until_counted(&cluster, &[0, 1, 2], [0, 1]).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_cannot_list_its_weights_is_not_safe_to_stop_until_it_can() -> Result<()> {
+    let (cluster, files, holders, other) = start().await?;
+    let (holder, client) = (holders[0], cluster.connect(other).await?);
+    let (name, root) = (cluster.name(holder), cluster.data_dir(holder)?.join("weights-1"));
+    for &host in &holders {
+        cluster.kill(host).await?;
+    }
+    run(&cluster, other, &["forget", "--force", &cluster.name(holders[1])]).await?;
+    fs::rename(&root, root.with_extension("aside"))?;
+    std::os::unix::fs::symlink(&root, &root)?;
+    cluster.restart(holder, Disk::Same).await?;
+
+    client.set_draining(&name, true).await?;
+    until("only the folder holds up the drain", async || {
+        let remains = client.remains(&name).await?;
+        assert!(!remains.is_drained());
+        Ok(remains.draining && (remains.saved_shards, remains.total()) == (1, 1))
+    })
+    .await?;
+
+    std::os::unix::fs::symlink(root.with_extension("aside"), root.with_extension("mended"))?;
+    fs::rename(root.with_extension("mended"), &root)?;
+    until("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await?;
+    files.settled(&cluster, "1", &holders).await.map(drop)
+}
