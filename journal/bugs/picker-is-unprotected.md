@@ -12,4 +12,4 @@
 
 **Cost.** One more secret, and a certificate for the gateway.
 
-**Limits.** A revocation ends no open connection. Early fetches are still told apart by name alone, so one of two tenants' may be left to its turn.
+**Limits.** A revocation ends no open connection: `picker-serves-a-revoked-caller` shows that. Early fetches are still told apart by name alone, so one of two tenants' may be left to its turn.

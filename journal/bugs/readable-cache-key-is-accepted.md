@@ -12,4 +12,4 @@
 
 **Cost.** An upgrade step.
 
-**Limits.** An earlier release's file keeps its mode until it is replaced.
+**Limits.** An earlier release's file keeps its mode until it is replaced. After an upgrade from dd484ae1, `watermark` was replaced within seconds, but `watermark.note` and `declared.json` kept 0644. That is open, as `upgrade-leaves-files-readable`.

@@ -8,6 +8,8 @@
 
 **Fix.** A preview is loaded only if all wanted shards can fit. A wait looks twice a second whether its engine's connection has closed.
 
-**Test.** `an_upcoming_version_that_cannot_fit_evicts_nothing`. The end of a wait has no test: a story that dropped its client still found the memory held, and that was not traced. The script that found it, which kills a real engine, passes.
+**Test.** `an_upcoming_version_that_cannot_fit_evicts_nothing`, `test_a_killed_engines_wait_keeps_no_memory`.
 
 **Cost.** One pass over the wanted shards for each preview.
+
+**Limits.** The node does not hear of a cancelled call, and a dropped client keeps its socket open until all its calls are answered. In both cases the memory stays held. That is open, as `cancelled-wait-keeps-memory`.
