@@ -39,9 +39,9 @@ def holds(blocks: tk.Blocks, expected: Contents) -> bool:
         return found == expected and blocks.missed == 0
 
 
-def until(condition: Callable[[], object]) -> None:
+def until(condition: Callable[[], object], timeout_s: float = TIMEOUT_S) -> None:
     """Waits for something that another process brings about."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while not condition():
         assert time.monotonic() < deadline, "the condition never came true"
         time.sleep(0.005)
