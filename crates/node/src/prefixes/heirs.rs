@@ -3,54 +3,111 @@
 //! A put that replaces a chunk tells the holders of the chunk's own chain, and knows of no heir. So a node that has a chunk
 //! only through an heir asks who owns its key: as soon as that is so, and again from time to time. A search asks before it fetches one.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use tensorkeel_core::{ChunkId, ChunkRef, Error, Namespace, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyHash, KeyId, Namespace, SessionId};
 use tensorkeel_protocol::chains::first_own;
+use tensorkeel_protocol::state::Session;
 use tokio::time::{Instant, sleep};
 
 use super::Prefixes;
+use super::message::{Answer, Question};
 use super::search::MAX_LOOKUP_KEYS;
 
 const ROUND_PAUSE: Duration = Duration::from_secs(3);
-/// A round rests this long after each heir, and for each chunk that it has inherited.
-const PAUSE_PER_HEIR: Duration = Duration::from_millis(50);
-const PAUSE_PER_CHUNK: Duration = Duration::from_millis(5);
+/// A round rests this long for each chunk that it has asked about or been told of.
+const PAUSE_PER_CHUNK: Duration = Duration::from_micros(20);
 const AT_ONCE: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The first keys and the ids of the chunks that some chains have not inherited.
+type Owned = (HashSet<KeyHash>, HashSet<ChunkId>);
 
 impl Prefixes {
     /// Checks each chain that has just become the only one here to list a chunk.
     pub(super) async fn check_new_heirs(self: Rc<Self>) {
         loop {
-            let heirs = stream::iter(self.describer.new_heirs().await);
-            heirs.for_each_concurrent(AT_ONCE, async |heir| _ = self.check_heir(&heir).await).await;
+            self.check_heirs(self.describer.new_heirs().await).await;
         }
     }
 
     pub(super) async fn check_all_heirs(self: Rc<Self>) {
         loop {
             self.directory.rest(ROUND_PAUSE).await;
-            for chain in self.sessions.chains() {
-                match self.check_heir(&chain).await {
-                    0 => tokio::task::consume_budget().await,
-                    chunks => sleep(PAUSE_PER_HEIR + PAUSE_PER_CHUNK * chunks as u32).await,
-                }
-            }
+            self.check_heirs(self.sessions.chains()).await;
         }
     }
 
-    /// Returns how many chunks it has asked about.
-    async fn check_heir(&self, heir: &SessionId) -> usize {
-        let inherited = self.sessions.inheritance(heir);
-        let replaced = self.replaced(&heir.namespace, &inherited, None).await.unwrap_or_default();
-        if !replaced.is_empty() {
-            self.sessions.disinherit(&replaced);
+    /// Only a logged read proves that a chunk was replaced. Those are spent on the few heirs that questions in bulk put in doubt.
+    async fn check_heirs(&self, chains: impl IntoIterator<Item = SessionId>) {
+        let mut by_namespace = BTreeMap::<_, (Vec<_>, BTreeMap<_, _>)>::new();
+        for chain in chains {
+            let inherited = self.sessions.inheritance(&chain);
+            if !inherited.is_empty() {
+                let (heirs, chunks) = by_namespace.entry(chain.namespace.clone()).or_default();
+                chunks.extend(inherited.into_iter().map(|chunk| (chunk.id, chunk)));
+                heirs.push(chain);
+            }
+            tokio::task::consume_budget().await;
         }
-        inherited.len()
+        for (namespace, (heirs, chunks)) in by_namespace {
+            let doubted = self.doubted(&namespace, &Vec::from_iter(chunks.into_values())).await;
+            if doubted.is_empty() {
+                continue;
+            }
+            let check = async |heir: SessionId| {
+                tokio::task::consume_budget().await;
+                let inherited = self.sessions.inheritance(&heir);
+                inherited.iter().find(|chunk| doubted.contains(&chunk.id))?;
+                self.replaced(&namespace, &inherited, None).await
+            };
+            let replaced: Vec<_> = stream::iter(heirs).map(check).buffer_unordered(AT_ONCE).collect().await;
+            self.sessions.disinherit(&replaced.into_iter().flatten().flatten().collect());
+        }
+    }
+
+    /// Those of `chunks` that seem [replaced](Self::replaced), by the word of the owners that answer.
+    async fn doubted(&self, namespace: &Namespace, chunks: &[ChunkRef]) -> HashSet<ChunkId> {
+        let (mut owned, mut asked) = (Owned::default(), HashSet::default());
+        for batch in chunks.chunks(MAX_LOOKUP_KEYS) {
+            let listings = self.look_up(namespace, &first_keys(namespace, batch)).await;
+            let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+            for head in listings.iter().filter_map(|listing| listing.chain).filter(|it| asked.insert(*it)) {
+                let slot = SessionId::chain(namespace, head).slot();
+                if let Some(shard) = self.directory.machine().topology().shard_at(slot) {
+                    by_owner.entry(shard.owner).or_default().push(head);
+                }
+            }
+            let ask = |(owner, heads)| {
+                self.peers.ask(owner, Question::OwnChunks(namespace.clone(), heads), TIMEOUT)
+            };
+            let mut count = batch.len();
+            for answer in join_all(by_owner.into_iter().map(ask)).await {
+                if let Ok(Answer::OwnChunks(own)) = answer {
+                    count += own.len();
+                    owned.extend(own);
+                }
+            }
+            if chunks.len() > MAX_LOOKUP_KEYS {
+                sleep(PAUSE_PER_CHUNK * count as u32).await;
+            }
+        }
+        displaced(chunks, &owned)
+    }
+
+    /// The answer to [`Question::OwnChunks`].
+    pub(super) fn own_chunks_here(&self, namespace: &Namespace, heads: &[KeyId]) -> Vec<(KeyHash, ChunkId)> {
+        let machine = self.directory.machine();
+        let own = heads.iter().filter_map(|&head| {
+            let chain = SessionId::chain(namespace, head);
+            Some(own_chunks(namespace, head, machine.state_at(chain.slot())?.session(&chain)?))
+        });
+        own.flatten().collect()
     }
 
     /// Those of `chunks` that the owners of their keys no longer list, and have others for. `None` if some do not answer.
@@ -67,7 +124,7 @@ impl Prefixes {
     ) -> Option<HashSet<ChunkId>> {
         let mut owners = HashSet::default();
         for batch in chunks.chunks(MAX_LOOKUP_KEYS) {
-            let keys = Vec::from_iter(batch.iter().map(|chunk| chunk.first_key.within(namespace)));
+            let keys = first_keys(namespace, batch);
             for (key, mut listing) in keys.iter().zip(self.look_up(namespace, &keys).await) {
                 if !listing.is_current {
                     listing = Box::pin(self.insist(namespace, *key, deadline?)).await.ok()?;
@@ -75,7 +132,7 @@ impl Prefixes {
                 owners.extend(listing.chain);
             }
         }
-        let (mut listed, mut owned_keys) = (HashSet::default(), HashSet::default());
+        let mut owned = Owned::default();
         for head in owners {
             let chain = SessionId::chain(namespace, head);
             if self.directory.is_down(chain.slot()) {
@@ -86,12 +143,24 @@ impl Prefixes {
                 Err(Error::Miss(_)) => continue,
                 record => record.ok()?,
             };
-            for chunk in &record.chunks[first_own(namespace, head, record.chunks.iter())..] {
-                listed.insert(chunk.id);
-                owned_keys.insert(chunk.first_key);
-            }
+            owned.extend(own_chunks(namespace, head, &record));
         }
-        let is_replaced = |it: &&ChunkRef| owned_keys.contains(&it.first_key) && !listed.contains(&it.id);
-        Some(chunks.iter().filter(is_replaced).map(|chunk| chunk.id).collect())
+        Some(displaced(chunks, &owned))
     }
+}
+
+fn first_keys(namespace: &Namespace, chunks: &[ChunkRef]) -> Vec<KeyId> {
+    chunks.iter().map(|chunk| chunk.first_key.within(namespace)).collect()
+}
+
+fn own_chunks(
+    namespace: &Namespace,
+    head: KeyId,
+    record: &Session,
+) -> impl Iterator<Item = (KeyHash, ChunkId)> {
+    record.chunks[first_own(namespace, head, record.chunks.iter())..].iter().map(|it| (it.first_key, it.id))
+}
+
+fn displaced(chunks: &[ChunkRef], (keys, ids): &Owned) -> HashSet<ChunkId> {
+    chunks.iter().filter(|it| keys.contains(&it.first_key) && !ids.contains(&it.id)).map(|it| it.id).collect()
 }

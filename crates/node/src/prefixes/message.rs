@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkId, KeyId, Name, Namespace, NodeId, Slot};
+use tensorkeel_core::{ChunkId, KeyHash, KeyId, Name, Namespace, NodeId, Slot};
 use tensorkeel_protocol::state::{Hint, Place};
 
 use super::hint_table::Bucket;
@@ -44,6 +44,8 @@ pub(super) enum Question {
     Crowd(KeyId),
     /// As `Match`, but first ask the drives which of their blocks they still have, from this position on.
     MatchReadable(Query, u32),
+    /// To the owner of these chains: which chunks have they not inherited?
+    OwnChunks(Namespace, Vec<KeyId>),
 }
 
 /// The answer to a [`Question`].
@@ -59,6 +61,8 @@ pub(super) enum Answer {
     Crowd(Vec<NodeId>),
     /// The other chains that have some of the keys which were announced.
     Overlapped(Vec<KeyId>),
+    /// Each with its first key. They need not be committed.
+    OwnChunks(Vec<(KeyHash, ChunkId)>),
 }
 
 /// What a shard knows of a key.

@@ -290,6 +290,9 @@ impl Prefixes {
             Question::MatchReadable(query, from) => {
                 return Answer::Matches(Box::pin(self.readable_matches(&query, from)).await);
             }
+            Question::OwnChunks(namespace, heads) => {
+                return Answer::OwnChunks(self.own_chunks_here(&namespace, &heads));
+            }
             Question::Ping => {}
         }
         Answer::Noted

@@ -1,7 +1,12 @@
 //! A chain that has branched from another does not keep a version of its keys that has been replaced.
 
+use std::ops::Range;
+
+use anyhow::Result;
+use futures::future::try_join_all;
 use tensorkeel_client::Key;
-use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
+use tensorkeel_core::Version;
+use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story, story_with_seeds};
 
 #[test]
 fn no_host_is_given_a_replaced_version_through_a_branch_whose_holder_was_away() {
@@ -34,6 +39,62 @@ fn no_host_is_given_a_replaced_version_through_a_branch_whose_holder_was_away() 
         for (first, versions) in prompts().zip(new) {
             let view = sim.cache(3).resolve(&keys(first)).await?;
             assert_eq!(Vec::from_iter(view.iter().take(70).map(|it| it.version())), versions);
+        }
+        Ok(())
+    });
+}
+
+const PROMPT_BLOCKS: u64 = 8;
+
+fn prompt(number: u64) -> Range<u64> {
+    1000 * number..1000 * number + PROMPT_BLOCKS
+}
+
+async fn put_prompt(sim: &Sim, number: u64, bytes: usize) -> Result<Version> {
+    Ok(sim.cache(0).put(prompt(number).map(|it| block(it, bytes)).collect()).await?[0])
+}
+
+/// Has host 0 put prompts with two conversations each, and spread their chains over the others.
+async fn scatter_branches(prompts: u64) -> Result<Sim> {
+    let shape = Shape { memory_bytes: 128 << 20, ..Shape::in_memory(5) };
+    let sim = Sim::start(shape.arg("--spare-copies=never")).await;
+    for number in 0..prompts {
+        put_prompt(&sim, number, 24).await?;
+        for first in [100, 200].map(|it| prompt(number).start + it) {
+            let turn = (first..first + PROMPT_BLOCKS).map(|it| block(it, 24)).collect();
+            sim.cache(0).put_after(Some(key(prompt(number).end - 1)), turn).await?;
+        }
+    }
+    sim.terminate(0).await?;
+    sim.restart(0);
+    sim.ready().await?;
+    sim.rest(10).await;
+    sim.restart(3);
+    sim.ready().await?;
+    sim.rest(5).await;
+    Ok(sim)
+}
+
+async fn assert_no_other_version(sim: &Sim, number: u64, version: Version) -> Result<()> {
+    for host in [1, 2, 4] {
+        let view = sim.cache(host).resolve(&Vec::from_iter(prompt(number).map(key))).await?;
+        assert!(view.iter().take(1).all(|it| it.version() == version), "prompt {number} on host {host}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_host_with_many_branches_soon_gives_up_what_was_replaced_while_it_was_paused() {
+    story_with_seeds(1, async || {
+        let sim = scatter_branches(3000).await?;
+        sim.pause(1);
+        sim.rest(5).await;
+        let versions = try_join_all((0..200).map(|number| put_prompt(&sim, number, 32))).await?;
+        sim.resume(1);
+        sim.rest(8).await;
+
+        for (number, version) in (0..).zip(versions) {
+            assert_no_other_version(&sim, number, version).await?;
         }
         Ok(())
     });
