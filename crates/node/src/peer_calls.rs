@@ -70,6 +70,21 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
 
     /// Asks `callee`. Gives `None` if no answer came, in which case it may or may not have acted.
     pub(crate) async fn call(&self, callee: NodeId, question: Q, deadline: Instant) -> Option<Result<A>> {
+        self.call_with(callee, question, deadline, MAX_UNANSWERED_PROBES).await
+    }
+
+    /// The same for what is answered at once, but perhaps at length. It gives up after half a second of silence.
+    pub(crate) async fn query(&self, callee: NodeId, question: Q, deadline: Instant) -> Option<Result<A>> {
+        self.call_with(callee, question, deadline, 1).await
+    }
+
+    async fn call_with(
+        &self,
+        callee: NodeId,
+        question: Q,
+        deadline: Instant,
+        probes: u32,
+    ) -> Option<Result<A>> {
         self.last_id.update(|id| id + 1);
         let (id, (inbox, mut messages)) = (self.last_id.get(), mpsc::unbounded_channel());
         self.waiting.borrow_mut().insert(id, Waiter { callee, inbox });
@@ -79,10 +94,14 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
         self.send(callee, Message::Ask(id, timeout, question));
         let mut unanswered = 0;
         loop {
+            let pulse = self.links.partial_pulse(callee);
             match timeout_at(deadline.min(Instant::now() + PROBE_INTERVAL), messages.recv()).await {
                 Ok(Some(Message::Answer(_, answer))) => break Some(answer),
                 Ok(Some(_)) => unanswered = 0,
-                Err(_) if unanswered < MAX_UNANSWERED_PROBES && Instant::now() < deadline => {
+                Err(_) if self.links.partial_pulse(callee) != pulse && Instant::now() < deadline => {
+                    unanswered = 0
+                }
+                Err(_) if unanswered < probes && Instant::now() < deadline => {
                     unanswered += 1;
                     self.send(callee, Message::Probe(id));
                 }

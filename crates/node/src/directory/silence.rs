@@ -132,7 +132,16 @@ impl Directory {
         }
     }
 
+    /// An owner may have given up its link meanwhile. Only sending on it shows that at once, and has this node ask what it missed.
+    fn test_links(&self) {
+        let owners = Vec::from_iter(self.machine().topology().owners());
+        for owner in owners.into_iter().filter(|owner| self.links.pulse(*owner) != 0) {
+            self.links.send(owner, Channel::Pings, &Message::Ping);
+        }
+    }
+
     async fn keep_in_touch(self: Rc<Self>) {
+        let mut was_cut_off = false;
         loop {
             let mut is_in_touch = !self.is_ward();
             if !is_in_touch {
@@ -141,6 +150,9 @@ impl Directory {
                 owners.iter().for_each(|owner| self.links.send(*owner, Channel::Pings, &Message::Ping));
                 let wait = if owners.is_empty() { self.lease() } else { INTERVAL + self.lease() };
                 is_in_touch = timeout(wait, self.silence.heard.notified()).await.is_ok();
+            }
+            if std::mem::replace(&mut was_cut_off, !is_in_touch) && is_in_touch {
+                self.test_links();
             }
             self.silence.is_in_touch.set(is_in_touch);
             while is_in_touch && timeout(INTERVAL * SILENT_PINGS, self.silence.heard.notified()).await.is_ok()

@@ -8,7 +8,7 @@ use rand::random_range;
 use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_client::{Key, Name};
 use tensorkeel_core::engine::NodeStatus;
-use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, blocks, key, story};
+use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, blocks, key, story};
 use tokio::time::sleep;
 
 async fn total(sim: &Sim, figure: fn(&NodeStatus) -> u64) -> Result<u64> {
@@ -247,6 +247,20 @@ fn keys_that_were_put_elsewhere_are_found_in_any_order() {
             let keys = Vec::from_iter(order.iter().map(|it| key(first + it)));
             assert_eq!(sim.cache(1).resolve(keys).await?.len() as usize, order.len());
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_long_put_is_counted_over_a_slow_link() {
+    story(async || {
+        let shape = Shape { memory_bytes: 128 << 20, ..Shape::in_memory(4) };
+        let sim =
+            Sim::start(shape.arg("--link-rate=1MB").arg("--spare-copies=never").arg("--lease=10s")).await;
+        sim.cache(0).put((0..24_000).map(|it| block(it, 24)).collect()).await?;
+        sim.rest(20).await;
+
+        assert_eq!(sim.cache(1).prefix_len(&Vec::from_iter((0..24_000).map(key))).await?, 24_000);
         Ok(())
     });
 }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tensorkeel_catalog::Watermark;
 use tensorkeel_core::Name;
 use tensorkeel_core::policy::{Action, Proposal};
-use tensorkeel_simcluster::{Shape, Sim, blocks, story};
+use tensorkeel_simcluster::{Shape, Sim, blocks, key, story, story_with_seeds};
 
 use crate::stops::store_sessions;
 
@@ -325,4 +325,32 @@ fn shards_outlast_one_rack_after_the_other_has_been_restarted() {
         }
         Ok(())
     });
+}
+
+/// A ward has put blocks, and is cut off for so many `seconds` while their namespace is dropped.
+async fn a_ward_learns_of_a_drop_after_a_cut(seconds: u64) -> Result<()> {
+    let sim = Sim::start(Shape::in_memory(22).arg("--max-owners=20").arg("--lease=1s")).await;
+    sim.rest(10).await;
+    let [owners, _] = directory(&sim).await?;
+    let ward = wards(&sim, &owners)[0];
+    for number in 0..100 {
+        sim.cache(ward).put(blocks(number..number + 1)).await?;
+    }
+    sim.rest(2).await;
+
+    sim.partition(&[ward], &Vec::from_iter(sim.running().into_iter().filter(|it| *it != ward)));
+    let dropper = sim.cache(*owners.first().unwrap());
+    tokio::join!(dropper.drop_all(), sim.rest(seconds)).0?;
+    sim.heal();
+    sim.rest(4).await;
+
+    for number in 0..100 {
+        assert_eq!(sim.cache(ward).resolve(&[key(number)]).await?.len(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_ward_learns_what_it_has_missed_on_links_that_their_owners_gave_up() {
+    story_with_seeds(2, async || a_ward_learns_of_a_drop_after_a_cut(13).await);
 }

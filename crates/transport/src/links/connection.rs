@@ -221,6 +221,9 @@ impl Connection {
                 rest => rest.to_vec(),
             }
         };
+        if !self.unfinished_frame.is_empty() {
+            self.peer.partial_pulse.set(self.peer.pulse.get());
+        }
         Poll::Ready(Ok(()))
     }
 
@@ -313,6 +316,10 @@ impl Connection {
         }
         if self.awaits_answer {
             self.links.note_failed_handshake(self.peer.id, error);
+        }
+        let has_peer_closed = error.kind() == io::ErrorKind::UnexpectedEof && !self.relayed;
+        if self.peer.can_receive() && !has_peer_closed && error.kind() != io::ErrorKind::InvalidData {
+            self.links.note_half_open(&self.peer);
         }
         let refused = error.kind() == io::ErrorKind::ConnectionRefused;
         self.links.close(&self.peer, if refused { Down::Refused } else { Down::Reset });

@@ -6,6 +6,7 @@
 //! breaks, so no message ever has to change connections.
 //!
 //! An idle link has no buffer and no timer. Finding out that a peer has gone quiet is up to the caller.
+//! So the end that gives a link up dials again until the other knows, which would otherwise never learn what it has missed.
 //! A link that the network will not carry goes through a third member: see `routes`.
 //! With TLS, a busy node makes its links ahead of need: see `mesh`.
 
@@ -224,6 +225,7 @@ impl Links {
         }
         if peer.queued_bytes() > MAX_MESSAGE_BYTES {
             warn!(peer = ?to, "reset a link whose peer does not keep up");
+            self.note_half_open(peer);
             return self.close(peer, Down::Reset);
         }
         let len = peer.enqueue(|queue| peer.protocol.get().encode(&(channel, message), queue));
@@ -319,6 +321,11 @@ impl Links {
     /// A number that changes whenever anything arrives on the link with `peer`, even part of a message.
     pub fn pulse(&self, peer: NodeId) -> u32 {
         self.peers.borrow().get(&peer).map_or(0, |peer| peer.pulse.get())
+    }
+
+    /// A number that goes on changing while a long message arrives from `peer`. All its later ones wait behind that.
+    pub fn partial_pulse(&self, peer: NodeId) -> u32 {
+        self.peers.borrow().get(&peer).map_or(0, |peer| peer.partial_pulse.get())
     }
 
     fn part_with(&self, ended: Option<NodeId>) {

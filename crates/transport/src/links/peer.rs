@@ -24,6 +24,8 @@ pub(super) struct Peer {
     pub(super) lost_inbound: Cell<bool>,
     /// The number, among all links' reads, of the latest on this one.
     pub(super) pulse: Cell<u32>,
+    /// The same for the latest that ended within a message.
+    pub(super) partial_pulse: Cell<u32>,
     /// A message has gone either way since this was last cleared.
     pub(super) is_used: Cell<bool>,
     pub(super) route: Route,
@@ -62,6 +64,9 @@ pub(super) struct Route {
     /// How often helpers have been asked about a refusal, since the peer last accepted or made a connection.
     pub(super) refusals: Cell<u8>,
     pub(super) doubting: Cell<bool>,
+    /// This end has closed the link, and the peer may still take it for whole.
+    pub(super) is_half_open: Cell<bool>,
+    pub(super) redialling: Cell<bool>,
 }
 
 impl Route {
@@ -78,6 +83,7 @@ impl Peer {
             lost_outbound: Cell::default(),
             lost_inbound: Cell::default(),
             pulse: Cell::default(),
+            partial_pulse: Cell::default(),
             is_used: true.into(),
             route: Route::default(),
             socket: RefCell::default(),
@@ -139,6 +145,7 @@ impl Peer {
     pub(super) fn start_receiving(&self, serial: Serial) {
         self.receiving.set(true);
         self.route.refusals.set(0);
+        self.route.is_half_open.set(false);
         self.newest_inbound.set(serial);
     }
 

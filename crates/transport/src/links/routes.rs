@@ -222,6 +222,34 @@ impl Links {
         peer.route.returning.set(false);
     }
 
+    /// The link with `peer` is being closed, and word of that may not get there.
+    pub(super) fn note_half_open(&self, peer: &Rc<Peer>) {
+        peer.route.is_half_open.set(true);
+        if !peer.route.redialling.replace(true) {
+            spawn_local(self.rc().redial(peer.clone()));
+        }
+    }
+
+    /// Mostly the peer is dead, so no helper is asked and no failure is reported.
+    async fn redial(self: Rc<Self>, peer: Rc<Peer>) {
+        let is_needed =
+            || peer.route.is_half_open.get() && !peer.can_send() && !self.endpoint.is_cut_from(peer.id);
+        let mut pause = FIRST_RETURN;
+        while peer.route.is_half_open.get() {
+            sleep(pause).await;
+            pause = (pause * 2).min(SLOWEST_RETURN);
+            let Whereabouts::At(address) = self.endpoint.locate(peer.id) else { break };
+            if is_needed()
+                && let Ok(socket) = socket::connect(&address).await
+                && is_needed()
+                && self.endpoint.is_current(peer.id)
+            {
+                self.relink(&peer, Path { socket, via: None });
+            }
+        }
+        peer.route.redialling.set(false);
+    }
+
     /// Dials at once, even with nothing to send, so that the peer learns of the loss and of the new way.
     fn relink(&self, peer: &Rc<Peer>, path: Path) {
         self.reset(peer);

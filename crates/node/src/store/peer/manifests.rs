@@ -17,8 +17,8 @@ use super::{Fetcher, Want};
 use crate::peer_calls::Calls;
 use crate::store::Memory;
 
-/// About what a fetch allows a silent source.
-const TIMEOUT: Duration = Duration::from_millis(500);
+/// For an answer whose bytes keep arriving.
+const TIMEOUT: Duration = Duration::from_mins(1);
 
 /// Both ends of that question.
 pub(in crate::store) struct Manifests {
@@ -54,7 +54,7 @@ impl Manifests {
                 by_source.iter().flat_map(|(source, all)| all.chunks(MAX_CHUNKS).map(|part| (*source, part)));
             let answers = batches.map(async |(source, places)| {
                 let chunks = places.iter().map(|place| wants[*place].chunk.id).collect();
-                let answer = self.calls.call(source, chunks, Instant::now() + TIMEOUT).await;
+                let answer = self.calls.query(source, chunks, Instant::now() + TIMEOUT).await;
                 places.iter().copied().zip(answer.and_then(Result::ok).unwrap_or_default())
             });
             for (place, blocks) in join_all(answers).await.into_iter().flatten() {
