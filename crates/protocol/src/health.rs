@@ -132,22 +132,30 @@ impl Topology {
 
     /// The nodes that must all find `suspect` degraded, so that one bad path marks nobody.
     ///
-    /// An owner's are its backups, which go on hearing its beats even if it hears nothing.
+    /// An owner's are its backups, which go on hearing its beats even if it hears nothing. Other owners come next.
     pub fn examiners_of(&self, suspect: NodeId, seems_dead: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         let backups = self.shards().find(|it| it.owner == suspect).map_or(&[][..], |it| &it.backups);
-        let others = self.successors(suspect.key).filter(|it| !backups.contains(&it.id));
+        let others = |are_owners| {
+            let others = self.successors(suspect.key).filter(|it| !backups.contains(&it.id));
+            others.filter(move |it| self.is_owner(it.id) == are_owners)
+        };
+        let others = others(true).chain(others(false));
         let members = backups.iter().filter_map(|it| self.member(it.key)).chain(others);
         self.fit_beside(suspect, members, seems_dead).take(EXAMINERS).collect()
     }
 
     /// The nodes with which `examiner` compares `suspect`.
+    ///
+    /// They are owners if there is any. A member without shards may have vanished unnoticed, and beside the dead nobody is slow.
     pub fn controls_for(
         &self,
         examiner: NodeId,
         suspect: NodeId,
         seems_dead: impl Fn(NodeId) -> bool,
     ) -> Vec<NodeId> {
-        self.fit_beside(suspect, self.successors(examiner.key), seems_dead).take(CONTROLS).collect()
+        let fit = || self.fit_beside(suspect, self.successors(examiner.key), &seems_dead);
+        let are_owners = fit().any(|it| self.is_owner(it));
+        fit().filter(|it| self.is_owner(*it) == are_owners).take(CONTROLS).collect()
     }
 
     /// Whether one more member may be marked.

@@ -524,6 +524,8 @@ impl Directory {
             | Message::StageBare(_)
             | Message::Part(..)
                 if self.has_retired() => {}
+            // It stages nothing more, so an owner that took it for a backup would wait for as long as the process lasts.
+            Message::Beat if self.replicas.stopped => {}
             Message::Beat => {
                 self.leases.grant(now, from);
                 self.out.send(from, Message::Renewed);

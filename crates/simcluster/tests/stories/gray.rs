@@ -126,3 +126,25 @@ fn nobody_is_marked_if_all_hosts_are_starved_or_only_one_path_is_slow() {
     story(async || nobody_is_marked(|sim| (0..5).for_each(|host| sim.starve(host, 4 * DELAY))).await);
     story(async || nobody_is_marked(|sim| sim.harm_links(&[SICK], &[4], LinkFault::Slow(DELAY))).await);
 }
+
+#[test]
+fn transient_hosts_that_have_vanished_do_not_hide_a_degraded_one() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(12)).await;
+        for host in 3..12 {
+            sim.terminate(host).await?;
+            sim.add_arg(host, "--transient");
+            sim.restart(host);
+            sim.ready().await?;
+        }
+        (3..12).for_each(|host| sim.kill(host));
+
+        sim.harm_links(&[SICK], &[1, 2], LinkFault::Slow(DELAY));
+
+        sim.eventually(async || {
+            ensure!(sim.client(1).map().await?.degraded == [NodeKey::of(&sim.client(SICK).node())]);
+            Ok(())
+        })
+        .await
+    });
+}

@@ -77,3 +77,28 @@ fn a_degraded_host_gets_no_session_that_another_can_take() {
         Ok(())
     });
 }
+
+#[test]
+fn a_process_that_lingers_after_a_stop_of_the_cluster_holds_up_no_shard() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        let names = store_sessions(&sim, 1).await?;
+        sim.rest(10).await;
+        sim.set_all_drives(0, Some(tensorkeel_simcluster::DriveFault::Hung));
+
+        let restart_the_others = async {
+            try_join_all((1..5).map(|host| sim.terminate(host))).await?;
+            (1..5).for_each(|host| sim.restart(host));
+            sim.within(std::time::Duration::from_secs(8), async || {
+                try_join_all(names.iter().map(async |name| sim.cache(1).home(name).await)).await?;
+                Ok(())
+            })
+            .await
+        };
+        tokio::select! {
+            biased;
+            _ = sim.terminate(0) => anyhow::bail!("the shards were down for as long as host 0 lingered"),
+            outcome = restart_the_others => outcome,
+        }
+    });
+}
