@@ -25,6 +25,8 @@ pub(crate) struct Rails {
     /// Those of all but the first.
     pub(crate) addresses: Vec<SocketAddr>,
     peers: Mutex<HashMap<NodeKey, (NodeId, Vec<FarEnd>)>>,
+    /// When a stream with each peer last stalled on the first rail.
+    stalled: Mutex<HashMap<NodeKey, (NodeId, Instant)>>,
 }
 
 pub(crate) struct Rail {
@@ -51,7 +53,12 @@ impl Rails {
             let (outbound, inbound) = (Shaper::new(bytes_per_s), Shaper::new(bytes_per_s));
             Arc::new(Rail { place, outbound, inbound, tenants: AtomicUsize::new(0) })
         };
-        Self { own: (0..=addresses.len()).map(rail).collect(), addresses, peers: Mutex::default() }
+        Self {
+            own: (0..=addresses.len()).map(rail).collect(),
+            addresses,
+            peers: Mutex::default(),
+            stalled: Mutex::default(),
+        }
     }
 
     pub(crate) fn all(&self) -> &[Arc<Rail>] {
@@ -89,6 +96,22 @@ impl Rails {
         let mut peers = self.peers.lock();
         let ends = peers.get_mut(&peer.key).into_iter().flat_map(|(_, ends)| ends);
         ends.filter(|end| end.address == address).for_each(|end| end.failed_at = Some(now));
+    }
+
+    /// A direct stream with `peer` on `rail` has stopped getting through.
+    pub(crate) fn note_stall(&self, now: Instant, peer: NodeId, rail: &Rail) {
+        let Some(index) = rail.place.checked_sub(1) else {
+            self.stalled.lock().insert(peer.key, (peer, now));
+            return;
+        };
+        if let Some(end) = self.peers.lock().get_mut(&peer.key).and_then(|(_, ends)| ends.get_mut(index)) {
+            end.failed_at = Some(now);
+        }
+    }
+
+    /// Whether that has lately happened on the first rail.
+    pub(crate) fn has_first_stalled(&self, now: Instant, peer: NodeId) -> bool {
+        self.stalled.lock().get(&peer.key).is_some_and(|&(known, at)| known == peer && now < at + REST)
     }
 }
 

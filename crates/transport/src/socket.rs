@@ -123,6 +123,16 @@ pub(crate) fn is_forgotten(socket: &std::net::TcpStream) -> bool {
     })
 }
 
+/// Has the kernel end the connection instead of repeating a packet once more. The peer's next probe is then reset.
+pub(crate) fn abandon(socket: &impl AsFd) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_user_timeout(Some(Duration::from_millis(1)))
+}
+
+/// How often in a row the oldest unacknowledged packet has been repeated.
+pub(crate) fn repeats(socket: &std::net::TcpStream) -> u8 {
+    info(socket).map_or(0, |info| info.tcpi_retransmits)
+}
+
 fn silence(info: &libc::tcp_info) -> Duration {
     Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into())
 }

@@ -148,3 +148,18 @@ fn transient_hosts_that_have_vanished_do_not_hide_a_degraded_one() {
         .await
     });
 }
+
+#[test]
+fn a_fetch_goes_around_one_path_that_loses_large_packets() {
+    story(async || {
+        let shape = Shape { memory_bytes: 64 << 20, ..Shape::in_memory(4) };
+        let sim = Sim::start(shape.arg("--spare-copies=never")).await;
+        sim.cache(0).open("agent").await?.append((0..6).map(|it| block(it, 1 << 20)).collect()).await?;
+        sim.rest(5).await;
+
+        sim.harm_links(&[0], &[1], LinkFault::LosesLargePackets);
+
+        assert_eq!(sim.cache(1).read("agent").await?.len(), 6);
+        Ok(())
+    });
+}

@@ -145,7 +145,9 @@ impl Streams {
             Some(stream) => stream,
             None => {
                 tenancy = Tenancy::on(endpoint.rails.first());
-                self.reuse(to, via, service, &tenancy.0, works)
+                let detour = is_spread.then(|| self.detour(to, service, timeout)).flatten();
+                detour
+                    .or_else(|| self.reuse(to, via, service, &tenancy.0, works))
                     .map_or_else(|| self.dial(to, via, service, timeout), Ok)?
             }
         };
@@ -213,6 +215,17 @@ impl Streams {
         call().inspect_err(give_up).ok()
     }
 
+    /// A stream through a helper, if a direct one has just stalled. The link may not notice, since its packets are small.
+    fn detour(&self, to: NodeId, service: Service, timeout: Duration) -> Option<Stream> {
+        let endpoint = &self.0.endpoint;
+        if !endpoint.rails.has_first_stalled(Instant::now(), to) {
+            return None;
+        }
+        let (socket, via) =
+            self.connect_somehow(to, None, None, &[to, endpoint.id], timeout.min(STALL)).ok()?;
+        Stream::call(endpoint.clone(), endpoint.rails.first().clone(), to, via, service, socket).ok()
+    }
+
     fn dial(
         &self,
         to: NodeId,
@@ -233,15 +246,17 @@ impl Streams {
                 Err(error) if may_relay && error.kind() == io::ErrorKind::TimedOut => {}
                 // A firewall may refuse too. Mostly the peer is dead, so few are asked and not for long.
                 Err(error) if may_relay && error.kind() == io::ErrorKind::ConnectionRefused => {
-                    let around = self.connect_somehow(to, &address, None, &[to], timeout.min(2 * STALL));
+                    let around =
+                        self.connect_somehow(to, Some(&address), None, &[to], timeout.min(2 * STALL));
                     let (socket, via) = around.map_err(|_| error)?;
                     return Stream::call(endpoint.clone(), rail, to, via, service, socket);
                 }
                 Err(error) => return Err(error),
             }
         }
+        let direct = via.is_none().then_some(&*address);
         let (socket, via) =
-            self.connect_somehow(to, &address, via, &[to, endpoint.id], timeout.saturating_sub(STALL))?;
+            self.connect_somehow(to, direct, via, &[to, endpoint.id], timeout.saturating_sub(STALL))?;
         Stream::call(endpoint.clone(), rail, to, via, service, socket)
     }
 
@@ -258,11 +273,11 @@ impl Streams {
         Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
     }
 
-    /// Races the direct way against the link's helper, if it has one, and the neighbours of `ends`.
+    /// Races the `direct` address, if given, against the link's helper, if it has one, and the neighbours of `ends`.
     fn connect_somehow(
         &self,
         to: NodeId,
-        address: &str,
+        direct: Option<&str>,
         via: Option<NodeId>,
         ends: &[NodeId],
         timeout: Duration,
@@ -271,7 +286,7 @@ impl Streams {
         let near = ends.iter().flat_map(|&end| endpoint.neighbours(end, |id| id != to));
         let race = async {
             tokio::select! {
-                Ok(socket) = socket::connect(address), if via.is_none() => Ok((socket, None)),
+                Some(socket) = async { socket::connect(direct?).await.ok() } => Ok((socket, None)),
                 Ok((socket, helper)) = relay::through_any(endpoint, &handshakes, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
                 else => Err(io::Error::from(io::ErrorKind::TimedOut)),
             }

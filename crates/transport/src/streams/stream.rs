@@ -31,6 +31,8 @@ pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const STALL_CHECK: Duration = Duration::from_millis(5);
 /// A read or write that waits looks at least this often at whether the network still carries its connection.
 const PATH_CHECK: Duration = Duration::from_millis(500);
+/// A stream is given up once so many of those looks in a row have found it repeating one packet.
+const LOSING_CHECKS: u32 = 4;
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
 
@@ -429,29 +431,43 @@ impl Stream {
     }
 
     /// Repeats `call` until the timeout is up. A firewall may forget one connection while all the others work, so
-    /// nobody but the stream itself can notice that.
+    /// nobody but the stream itself can notice that. Where only large packets are lost, only the writer can, and resets it.
     pub(super) fn await_progress(
         &self,
         mut call: impl FnMut(&TcpStream) -> io::Result<usize>,
     ) -> io::Result<usize> {
         let (socket, mut is_probing) = (&self.wire.socket, false);
+        let (mut repeats, mut losing_checks) = (0, 0);
         for _ in 0..waits_in(self.timeout) {
             match self.transfer(&mut call) {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut && error.raw_os_error().is_none() => {}
                 Ok(count) if is_probing => return socket::set_probing(socket, false).map(|()| count),
+                Err(error) if is_probing && error.kind() == io::ErrorKind::ConnectionReset => {
+                    return Err(self.give_up_its_way());
+                }
                 outcome => return outcome,
             }
-            if is_probing && socket::is_forgotten(socket) {
-                return Err(io::Error::new(
-                    io::ErrorKind::ConnectionReset,
-                    "the stream's packets go unanswered",
-                ));
+            let before = std::mem::replace(&mut repeats, socket::repeats(socket));
+            losing_checks = if repeats >= before.max(1) { losing_checks + 1 } else { 0 };
+            let is_losing = losing_checks >= LOSING_CHECKS && repeats > 2;
+            if is_probing && (is_losing || socket::is_forgotten(socket)) {
+                return Err(self.give_up_its_way());
             }
             if !is_probing && self.service.is_cheap_to_repeat() {
                 is_probing = socket::set_probing(socket, true).is_ok();
             }
         }
         Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// A new stream would connect and be greeted, and then stall too.
+    fn give_up_its_way(&self) -> io::Error {
+        if self.via.is_none() {
+            self.endpoint.rails.note_stall(Instant::now(), self.peer, &self.rail);
+        }
+        // An orderly end would wait behind the lost packet. If this fails, the connection has ended already.
+        let _ = socket::abandon(&self.wire.socket);
+        io::Error::new(io::ErrorKind::ConnectionReset, "the stream's packets go unanswered")
     }
 
     /// Makes one system call that moves at least a byte.
