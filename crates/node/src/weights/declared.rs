@@ -14,7 +14,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -49,6 +49,7 @@ pub(super) struct Declared {
     asked_at: RefCell<BTreeMap<Key, Ticket>>,
     /// When each declaration began that is not from an earlier life.
     began_at: RefCell<BTreeMap<Key, Instant>>,
+    started_at: Instant,
 }
 
 /// How many requests to declare this process has had. A withdrawal names one, and undoes none that came later.
@@ -66,6 +67,8 @@ struct Declaration {
     selection: Selection,
     /// When it was last made. Release 0.1.0 did not record that.
     made_at: Option<Moment>,
+    /// When it was first made, by this host's clock. Only later lives go by that.
+    since: Option<SystemTime>,
 }
 
 impl Declared {
@@ -86,6 +89,7 @@ impl Declared {
             ticket,
             asked_at,
             began_at,
+            started_at: Instant::now(),
         }
     }
 
@@ -106,11 +110,16 @@ impl Declared {
         asked_at.insert(key.clone(), self.ticket());
     }
 
-    /// The versions that have been declared for at least `age`, or by an earlier life.
+    /// The versions that have been declared for at least `age`.
     pub(super) async fn keys_older_than(&self, age: Duration) -> Vec<Key> {
-        let now = Instant::now();
-        let is_old = |key: &Key| self.began_at.borrow().get(key).is_none_or(|&began| now - began >= age);
-        self.keys().await.into_iter().filter(is_old).collect()
+        let (now, time) = (Instant::now(), SystemTime::now());
+        let is_long_ago = |since| time.duration_since(since).is_ok_and(|passed| passed >= age);
+        let is_old = |key: &Key, declaration: &Declaration| match self.began_at.borrow().get(key) {
+            Some(&began) => now - began >= age,
+            None => now - self.started_at >= age || declaration.since.is_none_or(is_long_ago),
+        };
+        let entries = self.entries.lock().await;
+        entries.iter().filter(|(key, (it, _))| is_old(key, it)).map(|(key, _)| key.clone()).collect()
     }
 
     /// The versions that are declared, whether or not they are open yet.
@@ -186,7 +195,10 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection, at: Mom
         return declared.renew(&mut entries, &key, at).await.map(|()| progress);
     }
     let made_at = entries.get(&key).and_then(|(it, _)| it.made_at).max(Some(at.max(opening.read_at)));
-    let declaration = Declaration { selection: selection.clone(), made_at };
+    let began =
+        || SystemTime::now() - declared.began_at.borrow().get(&key).map_or(Duration::ZERO, Instant::elapsed);
+    let since = entries.get(&key).map_or_else(|| Some(began()), |(it, _)| it.since);
+    let declaration = Declaration { selection: selection.clone(), made_at, since };
     weights.declared.save(others(&entries, &selection).chain([declaration.clone()]).collect()).await?;
     let progress = opening.load.progress();
     declared.overtake(&key, Some(&request));

@@ -1,6 +1,6 @@
 //! `tensorkeel rollout`: puts a version in the memory of some nodes ahead of their engines, and keeps it there.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
@@ -88,16 +88,11 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     } else {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };
-    let (started, mut late) = (Instant::now(), BTreeSet::new());
-    let order = async {
-        match args.withdraw {
-            true => Ok(client.withdraw(&args.model, args.version(), &nodes).await?),
-            false => declare(&args, &client, &nodes, &mut late, output).await,
-        }
+    let started = Instant::now();
+    let Rollout { version, stale, mut replicas } = match args.withdraw {
+        true => client.withdraw(&args.model, args.version(), &nodes).await?,
+        false => declare(&args, &client, &nodes, output).await?,
     };
-    let asked = if args.keep_last.is_some() { &nodes[..] } else { &[] };
-    let (before, outcome) = tokio::join!(client.versions_in_use(&args.model, asked), order);
-    let Rollout { version, stale, mut replicas } = outcome?;
     if stale {
         eprintln!(
             "warning: etcd did not answer, so {}@{version} is what the node last knew. It may have been deleted, \
@@ -109,10 +104,8 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         let done =
             replicas.iter().filter(|(_, outcome)| outcome.as_ref().is_ok_and(LoadProgress::is_complete));
         let done = Vec::from_iter(done.map(|(node, _)| node.clone()));
-        let late = Vec::from_iter(done.iter().filter(|node| late.contains(*node)).cloned());
         let withdrawals = async {
-            let before =
-                &before? | &client.versions_declared_for(&args.model, &late, started.elapsed()).await?;
+            let before = client.versions_declared_for(&args.model, &done, started.elapsed()).await?;
             client.withdraw_older(&args.model, &version, keep_last, &done, &before).await
         };
         let withdrawals = withdrawals.await.context("older versions are not withdrawn; a repeat is safe")?;
@@ -148,15 +141,7 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 /// Repeats the declaration until each node has everything or has refused, or all are stuck.
-///
-/// It notes as `late` those that did not answer at first.
-async fn declare(
-    args: &Args,
-    client: &Client,
-    nodes: &[Name],
-    late: &mut BTreeSet<Name>,
-    output: Output,
-) -> anyhow::Result<Rollout> {
+async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -> anyhow::Result<Rollout> {
     let shards: Vec<&str> = args.shards.iter().map(String::as_str).collect();
     let shards = (!shards.is_empty()).then_some(&shards[..]);
     let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::no_length() };
@@ -187,7 +172,6 @@ async fn declare(
                 advanced = Instant::now();
             }
         }
-        late.extend(nodes.iter().filter(|node| !marks.contains_key(*node)).cloned());
         bar.set_length(
             progress().map(|progress| progress.total_bytes).max().unwrap_or(0) * nodes.len() as u64,
         );

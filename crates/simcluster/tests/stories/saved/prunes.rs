@@ -101,6 +101,26 @@ fn a_withdrawal_that_has_failed_does_not_end_a_later_rollout() {
     });
 }
 
+#[test]
+fn a_rollout_keeps_its_age_through_a_restart() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let nodes = [Name::new(&sim.name(2))?];
+        for version in ["1", "2"] {
+            sim.rest(60).await;
+            publish(&sim, 0, version, version).await?;
+            sim.client(0).declare(MODEL, version, None, &nodes).await?;
+        }
+        sim.restart(2);
+        sim.ready().await?;
+
+        let old = sim.client(0).versions_declared_for(MODEL, &nodes, Duration::from_secs(50)).await?;
+
+        assert_eq!(old, ["1".parse()?].into());
+        Ok(())
+    });
+}
+
 /// The time is virtual.
 #[test]
 fn all_steps_share_the_timeout() {
