@@ -28,8 +28,6 @@ const MARK_POLL: Duration = Duration::from_millis(5);
 /// The wait before the nodes that have failed are tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const CONCURRENT_COPIES: usize = 4;
-/// For how long the nodes that are relied on read their copies. Every stop of a large holder takes this long.
-const VERIFY_TIME: Duration = Duration::from_secs(5);
 /// How often the listing of a new holder may lose a race.
 const RACES: usize = 4;
 
@@ -43,6 +41,8 @@ pub(crate) struct LastCopies {
     shipments: RefCell<BTreeMap<UploadId, Shipment>>,
     /// Who keeps or has taken which. Without etcd, no record says so.
     taken_by: RefCell<BTreeMap<PlacementGroupId, NodeId>>,
+    /// The keepers that have failed to read their files. Only a new receipt makes them count again.
+    unread: RefCell<BTreeSet<(PlacementGroupId, NodeId)>>,
     /// The processes that are silent or stopping, and are not asked again in this round.
     absent: RefCell<BTreeSet<NodeId>>,
     /// A read has gone unanswered in this round, and a try to list a new holder has at all. Neither is waited for twice.
@@ -56,8 +56,18 @@ impl LastCopies {
         saves.disk().begin_to_stop();
         let has_unknown_files = Cell::new(saves.has_unreadable_folder());
         let at_stake = RefCell::new(BTreeSet::from_iter(saves.disk().placement_groups()));
-        let (shipments, taken_by, absent, is_etcd_slow, is_etcd_down) = Default::default();
-        Self { saves, at_stake, has_unknown_files, shipments, taken_by, absent, is_etcd_slow, is_etcd_down }
+        let (shipments, taken_by, unread, absent, is_etcd_slow, is_etcd_down) = Default::default();
+        Self {
+            saves,
+            at_stake,
+            has_unknown_files,
+            shipments,
+            taken_by,
+            unread,
+            absent,
+            is_etcd_slow,
+            is_etcd_down,
+        }
     }
 
     /// The versions of which this node has, or may have, the last live copy.
@@ -73,11 +83,19 @@ impl LastCopies {
     }
 
     /// Has those that keep this node's files read them, while it can still mend theirs. The next survey learns the outcome.
+    ///
+    /// A reading that advances is never given up, and the files are at stake until that survey.
     pub(crate) async fn have_keepers_verify(&self) {
         let keepers = self.taken_by.borrow().clone();
+        self.at_stake.borrow_mut().extend(keepers.keys());
         let orders = keepers.into_iter().filter_map(|(id, keeper)| Some((keeper, self.order(id)?)));
-        let verify = async |(keeper, order)| _ = self.saves.ask(keeper, order, Patient).await;
-        _ = timeout(VERIFY_TIME, stream::iter(orders).for_each_concurrent(CONCURRENT_COPIES, verify)).await;
+        let verify = async |(keeper, order): (NodeId, Keep)| {
+            let id = order.placement_group;
+            if self.saves.ask(keeper, order, Patient).await.is_err() {
+                self.unread.borrow_mut().insert((id, keeper));
+            }
+        };
+        stream::iter(orders).for_each_concurrent(CONCURRENT_COPIES, verify).await;
     }
 
     /// Finds out what no other host keeps. Returns whether there is any.
@@ -278,6 +296,7 @@ impl LastCopies {
             return Ok(());
         }
         self.saves.ask_or_supply(receiver, order.clone()).await?;
+        self.unread.borrow_mut().remove(&(order.placement_group, receiver));
         // It may have begun to stop meanwhile, and have looked at its disk before these files were whole.
         self.is_kept_by(receiver, order).await.filter(|&is_kept| is_kept).map(drop).ok_or_else(gone)
     }
@@ -320,7 +339,7 @@ impl LastCopies {
         }
         let holding = self.saves.holding_of(node, order).await.filter(|holding| holding.stays);
         self.absent.borrow_mut().extend(holding.is_none().then_some(node));
-        Some(holding?.is_kept())
+        Some(holding?.is_kept() && !self.unread.borrow().contains(&(order.placement_group, node)))
     }
 
     fn receivers(&self, order: &Keep) -> Vec<Member> {

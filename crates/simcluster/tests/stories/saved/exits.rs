@@ -110,3 +110,20 @@ fn a_node_whose_disk_hangs_gives_up_saving_its_directory() {
         Ok(())
     });
 }
+
+#[test]
+fn a_holder_stays_until_the_other_copy_has_been_read_to_its_end() {
+    story(async || {
+        let (sim, contents) = (Sim::start(Shape::in_memory(2)).await, "x".repeat(16 << 20));
+        publish(&sim, 0, "1", &contents).await?;
+        let file = fs::File::options().write(true).open(&files_with(&sim, 1, &contents)[0])?;
+        file.write_all_at(b"?", contents.len() as u64 - 1)?;
+        sim.set_all_drives(1, Some(DriveFault::Slow(Duration::from_millis(400))));
+
+        sim.terminate(0).await?;
+
+        sim.set_all_drives(1, None);
+        assert!(fs::read(&files_with(&sim, 1, &contents)[0])?.starts_with(contents.as_bytes()));
+        Ok(())
+    });
+}
