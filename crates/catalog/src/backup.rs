@@ -272,8 +272,7 @@ impl Catalog {
         let replaced = self.census().await?.filter(|census| id.succeeds(census.cluster));
         let former =
             [&backup.census].into_iter().chain(&replaced).flat_map(|it| it.absent.iter().chain(&it.members));
-        let has_weights = backup.versions() > 0;
-        let absent = BTreeMap::from_iter(former.filter(|_| has_weights).flat_map(|it| {
+        let absent = BTreeMap::from_iter(former.flat_map(|it| {
             [(self.keys.absent(it.id.key), encode(it)), (self.keys.former(it.id.key), Bytes::new())]
         }));
         let mut backup = backup.clone();

@@ -266,9 +266,7 @@ impl Catalog {
             Some(mark) if mark.cluster == founding.id => {}
             // An operator has restored the store, so its revisions have nothing to do with the mark.
             Some(mark) if founding.id.succeeds(mark.cluster) => {
-                for (name, known) in Vec::from_iter(mark.models()) {
-                    self.archive_forgotten(name, &known).await?;
-                }
+                self.remind(mark).await?;
             }
             Some(mark) if founding.id.in_generation(mark.cluster.generation()) == mark.cluster => {
                 let seen = mark.cluster.generation();

@@ -54,15 +54,13 @@ pub struct Watermark {
     models: BTreeMap<ModelName, Bytes>,
     /// The latest write that the node has seen. Earlier releases signed none.
     signature: Option<Signature>,
+    /// Records from before restores, the latest first. Any later restore may lack their names again.
+    forgotten: Vec<(ModelName, Bytes)>,
 }
 
 impl Watermark {
     pub(crate) fn knows_no_model(&self) -> bool {
-        self.models.is_empty()
-    }
-
-    pub(crate) fn models(&self) -> impl Iterator<Item = (&ModelName, Model)> {
-        self.models.iter().map(|(name, known)| (name, read(known)))
+        self.models.is_empty() && self.forgotten.is_empty()
     }
 
     /// Reads the mark in a node's data directory, if there is one.
@@ -90,7 +88,13 @@ impl Watermark {
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
-        let rest = encode_plain(&(self.has_refused, &self.models, Retired::default(), self.signature));
+        let rest = encode_plain(&(
+            self.has_refused,
+            &self.models,
+            Retired::default(),
+            self.signature,
+            &self.forgotten,
+        ));
         let body = [line.as_bytes(), &rest].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
@@ -110,15 +114,15 @@ impl Watermark {
         let end = file.iter().position(|&byte| byte == b'\n')?;
         let (cluster, revision) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-        let (has_refused, models, _, signature): (_, _, Retired, _) = if file.len() == end + 1 {
+        let (has_refused, models, _, signature, forgotten): (_, _, Retired, _, _) = if file.len() == end + 1 {
             Default::default()
         } else {
             let (body, _) =
                 file.split_last_chunk().filter(|(body, digest)| Digest::of(body).0 == **digest)?;
             // The zeros stand in for the last fields, where a mark has none.
-            postcard::from_bytes(&[body.get(end + 1..)?, &[0, 0]].concat()).ok()?
+            postcard::from_bytes(&[body.get(end + 1..)?, &[0, 0, 0]].concat()).ok()?
         };
-        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, signature })
+        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, signature, forgotten })
     }
 }
 
@@ -133,7 +137,19 @@ impl Catalog {
         // The revision comes last, so that it covers the records.
         let (models, signature) = (guard.models.borrow().clone(), guard.history.latest());
         let revision = *guard.revision.borrow();
-        Some(Watermark { cluster: guard.cluster()?, revision, has_refused, models, signature })
+        let forgotten = guard.forgotten.borrow().clone();
+        Some(Watermark { cluster: guard.cluster()?, revision, has_refused, models, signature, forgotten })
+    }
+
+    /// Tells a restored store of the names that `mark` knows, and remembers them for the next restore.
+    pub(crate) async fn remind(&self, mark: &Watermark) -> Result<()> {
+        let earlier = mark.forgotten.iter().filter(|(name, known)| mark.models.get(name) != Some(known));
+        let forgotten = Vec::from_iter(mark.models.clone().into_iter().chain(earlier.cloned()));
+        for (name, known) in &forgotten {
+            self.archive_forgotten(name, &read(known)).await?;
+        }
+        self.guard.forgotten.send_replace(forgotten);
+        Ok(())
     }
 
     /// Saves the watermark in `data_dir` now and soon after each rise, off this thread. Never returns.
@@ -227,6 +243,7 @@ impl Catalog {
         self.guard.history.has_watermark.store(true, Ordering::Relaxed);
         self.guard.owes_refusal.fetch_or(mark.has_refused, Ordering::Relaxed);
         self.guard.observe(mark.revision);
+        self.guard.forgotten.send_replace(mark.forgotten.clone());
         mark.signature.into_iter().for_each(|signature| self.witness(signature));
         self.guard.models.send_modify(|known| known.clone_from(&mark.models));
         // The revision is checked even if there is no model, and before anything is written.
@@ -325,6 +342,7 @@ pub(crate) struct Guard {
     revision: watch::Sender<i64>,
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,
+    forgotten: watch::Sender<Vec<(ModelName, Bytes)>>,
     pub(crate) history: History,
     /// An earlier life's mark, until the store has met it. What a refused store says must not raise the mark.
     unmet: watch::Sender<Option<Watermark>>,

@@ -108,7 +108,17 @@ impl Catalog {
         Ok((shipments.into_values().collect(), census))
     }
 
-    /// Lists those of `names` as [absent](Census::absent) that are no members, if any version is saved.
+    /// The nodes that are [absent](Census::absent).
+    pub async fn absent(&self) -> Result<Vec<Member>> {
+        self.transact(vec![Op::get_prefix(self.keys.all_absent())])
+            .await?
+            .records
+            .iter()
+            .map(decode)
+            .collect()
+    }
+
+    /// Lists those of `names` as [absent](Census::absent) that are no members.
     ///
     /// A name counts once in each generation, so that a node that has been forgotten stays so.
     pub async fn note_absent(&self, names: &BTreeSet<Name>) -> Result<()> {
@@ -116,9 +126,6 @@ impl Catalog {
         let known = BTreeSet::from_iter(known.iter().map(|record| &record.key[..]));
         let mut unknown = names.clone();
         unknown.retain(|name| !known.contains(&self.keys.former(NodeKey::of(name))[..]));
-        if unknown.is_empty() || self.saved_shipments(None).await?.0.is_empty() {
-            return Ok(());
-        }
         for member in unknown.into_iter().map(|name| Member::new(name, Incarnation(1), String::new())) {
             let is_no_member = Compare::modified_at(self.keys.member(member.id.key), 0);
             let note = Op::put(self.keys.absent(member.id.key), encode(&member));

@@ -181,6 +181,7 @@ impl<'a> Publish<'a> {
             )));
         }
 
+        ensure_name_is_known(saves, name, version).await?;
         let intent = || {
             // The record was read before this look, and is written only if it is unchanged. So however long this node
             // is paused, a delete that follows the publisher's leaving is never followed by its upload.
@@ -534,6 +535,25 @@ impl<'a> Publish<'a> {
         let shard = self.share.manifest.shards().iter().find(|shard| shard.blob == blob);
         let name = shard.map_or("the manifest", |shard| shard.name.as_str());
         Error::Invalid(format!("{name} changed while it was being published"))
+    }
+}
+
+/// Fails while both holders of a version that a restore has forgotten may be away. Only they would know its name.
+async fn ensure_name_is_known(saves: &Saves, name: &ModelName, version: &VersionName) -> Result<()> {
+    let catalog = &saves.models.catalog;
+    let absent = catalog.absent().await.map_err(failed)?;
+    let [one, other, ..] = &absent[..] else { return Ok(()) };
+    let model = saves.model(name).await?;
+    let model = catalog.with_archived(name, &model, std::slice::from_ref(version)).await.map_err(failed)?;
+    match model.meaning_of(version) {
+        None => Err(Error::Unavailable(format!(
+            "{} nodes, such as {} and {}, are not back since the restore, and may know other contents under this \
+             name: start them, or `tensorkeel forget` them",
+            absent.len(),
+            one.name,
+            other.name
+        ))),
+        Some(_) => Ok(()),
     }
 }
 

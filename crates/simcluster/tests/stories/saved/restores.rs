@@ -127,3 +127,22 @@ fn a_version_that_is_recorded_as_a_delta_is_repaired_from_its_whole_shards() {
     story(async || with(false).await);
     story(async || with(true).await);
 }
+
+#[test]
+fn no_name_gets_contents_after_a_restore_while_those_that_may_know_it_are_away() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        let backup = sim.catalog().back_up().await?;
+        let (holders, others) = publish(&sim, 0, "1", "first").await?;
+        restore(&sim, &backup, &others).await?;
+
+        let refusal = publish(&sim, others[0], "1", "second").await.unwrap_err();
+        assert!(matches!(refusal.downcast()?, Error::Unavailable(_)));
+
+        holders.iter().for_each(|&host| sim.restart(host));
+        sim.ready().await?;
+        let refusal = publish(&sim, others[0], "1", "second").await.unwrap_err();
+        assert!(matches!(refusal.downcast()?, Error::Conflict(_)));
+        publish(&sim, others[0], "2", "second").await.map(drop)
+    });
+}

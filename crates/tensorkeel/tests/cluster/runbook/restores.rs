@@ -586,3 +586,26 @@ async fn a_name_that_a_restore_has_forgotten_takes_only_its_first_contents() -> 
     publish(&cluster, "first").await?;
     until_whole_on_two_disks(&cluster, "first").await
 }
+
+#[tokio::test]
+async fn a_forgotten_name_stays_spent_however_often_etcd_is_lost() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let file = back_up(&cluster).await?;
+    publish(&cluster, "first").await?;
+    let mark = cluster.data_dir(0)?.join("watermark");
+    cluster.clients[0].alias(MODEL, "noted", Some("first")).await?;
+    eventually("it is noted", async || Ok(String::from_utf8_lossy(&std::fs::read(&mark)?).contains("noted")))
+        .await?;
+
+    for _ in 0..2 {
+        try_join_all((0..2).map(|host| cluster.kill(host))).await?;
+        cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+        succeed(&cluster, &["metadata", "restore", &file, "--force"]).await?;
+        start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+
+        let other = Source::Buffers(vec![("shard".into(), weights("other"))]);
+        let outcome = cluster.connect(1).await?.publish(MODEL, "first", other).await;
+        assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}");
+    }
+    Ok(())
+}
