@@ -1,0 +1,5 @@
+# A prune misses a node's brief return
+
+This is open: `known_issues/prune-misses-a-brief-return.py` shows it and gives its cause.
+
+**Failed attempt.** A prune spared every version while a member was silent and had announced no stop. A crashed host then blocked all prunes until it was forgotten, which the story in `training` about a prune beside a dead host forbids. It was not kept.
