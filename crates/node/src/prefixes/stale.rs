@@ -121,6 +121,7 @@ impl StaleReads {
         let Reading { len, parts, references, is_shed: shed, .. } = reading;
         self.store.memory().touch(&session, references.iter());
         self.store.memory().note_read(references.iter());
+        self.sessions.note_use(&session);
         self.keep(session, references);
         Ok(View { missed: query.keys.len() as u32 - len, shed, stale: true, ..engine.view(parts, ())? })
     }
@@ -168,6 +169,8 @@ impl StaleReads {
                 })
             }
             Question::Copy(session) => {
+                // The turn's own host may have no copy to note it in.
+                self.sessions.note_use(&session);
                 let chunks = self.sessions.locate(&session, |_, _| true).into_iter().map(|want| want.chunk);
                 let is_at_home = self.sessions.role(&session) == Some(Role::Home);
                 Some(List { chunks: chunks.collect(), home: self.me, holders: Vec::new(), is_at_home })

@@ -177,8 +177,13 @@ impl Sessions {
         let memory = self.holdings.store.memory();
         let last = memory.last_user(chunk).filter(|it| it.as_chain().is_some());
         for chain in last.into_iter().chain(memory.first_chain(chunk)) {
-            self.holdings.copies.borrow_mut().edit(&chain, |copy| copy.touch(self.now()));
+            self.note_use(&chain);
         }
+    }
+
+    /// Counts towards the lifetime of `session`, if there is a copy here.
+    pub(crate) fn note_use(&self, session: &SessionId) {
+        self.holdings.copies.borrow_mut().edit(session, |copy| copy.touch(self.now()));
     }
 
     /// Answers the owner of a session's shard. If the copy keeps anything, this node then owes it a hint.

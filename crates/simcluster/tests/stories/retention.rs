@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::try_join_all;
 use tensorkeel_client::Retention;
-use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, story};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
 use tokio::time::{Instant, sleep_until, timeout};
 
 const LIFETIME: Duration = Duration::from_secs(120);
@@ -58,6 +58,29 @@ fn a_use_outlasts_a_host_that_is_killed_soon_after_a_move() {
 fn a_use_outlasts_a_host_that_is_killed_as_a_move_returns() {
     let moved = async |sim: &Sim| Ok(sim.cache(0).move_to("agent", &sim.name(1)).await?);
     story(async move || a_use_counts_after(moved).await);
+}
+
+#[test]
+fn a_turn_that_has_fallen_back_counts_as_a_use() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        sim.cache(0).open("agent").await?;
+        let home = (sim.owner_of("agent", 0).await? + 1) % 3;
+        let cache = sim.cache(home);
+        cache.open("agent").await?.append(blocks(0..2)).await?;
+        cache.retain("agent", Retention::WhileUsed(LIFETIME)).await?;
+        (0..3).for_each(|host| sim.isolate(host));
+        sim.rest(100).await;
+        let view = cache.turn("agent").await?.resolve(&[key(0), key(1)][..]).await?;
+        assert!(view.stale() && view.len() == 2);
+        drop(view);
+        sim.rest(30).await;
+        sim.heal();
+
+        sim.rest(60).await;
+        assert_eq!(retentions(&sim).await?, [Retention::WhileUsed(LIFETIME)]);
+        Ok(())
+    });
 }
 
 #[test]
