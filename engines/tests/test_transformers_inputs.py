@@ -25,6 +25,7 @@ from transformers import (
     SmolVLMConfig,
     SmolVLMForConditionalGeneration,
 )
+from transformers.models.cohere import modeling_cohere
 from transformers.models.llama import modeling_llama
 
 torch.set_num_threads(1)
@@ -555,6 +556,10 @@ def with_a_patched_function(model):
     return patch.object(modeling_llama, "rotate_half", lambda states: states)
 
 
+def with_another_models_function(model):
+    return patch.object(modeling_llama, "rotate_half", modeling_cohere.rotate_half)
+
+
 def with_another_function_of_torch(model):
     return patch("torch.nn.functional.silu", torch.tanh)
 
@@ -587,6 +592,7 @@ def with_another_layer(model):
         *(trained, with_one_row_written, steered, steered_from_outside, with_another_forward),
         *(with_a_patched_class, with_a_patched_function, with_another_scale, with_another_layer),
         *(with_another_function_of_torch, with_a_patched_method_of_tensors, in_a_mode),
+        with_another_models_function,
     ],
 )
 def test_a_model_shares_only_while_it_is_as_its_namespace_says(hosts, changed, caplog):
@@ -670,8 +676,8 @@ def test_a_model_that_compressed_tensors_rounds_shares_with_those_that_round_ali
     assert cached(sessions) == 0
 
 
-@pytest.mark.parametrize("replaced", [None, "function", "forward"])
-def test_a_function_that_the_package_kernels_has_only_wrapped_ends_no_sharing(hosts, replaced):
+@pytest.mark.parametrize("replaced", [None, "function", "forward", "callee"])
+def test_a_function_that_the_package_kernels_has_only_wrapped_ends_no_sharing(hosts, replaced, monkeypatch):
     def unrotated(queries, keys, *_):
         return queries, keys
 
@@ -688,6 +694,8 @@ def test_a_function_that_the_package_kernels_has_only_wrapped_ends_no_sharing(ho
     with patch.object(modeling_llama, "apply_rotary_pos_emb", Func()) as wrapper:
         if replaced == "forward":
             wrapper.forward = unrotated
+        if replaced == "callee":
+            monkeypatch.setattr(modeling_llama, "rotate_half", lambda states: states)
         cached = [take_turn(it, prompt(f"kernels {replaced}", 100))[1] for it in hosts(small("llama"))]
 
     assert cached == [0, 0 if replaced else 96]

@@ -12,6 +12,6 @@
 
 **Cost.** Each look compares a few hundred more attributes.
 
-**Wrong guesses.** That it is enough to ask whose code a function is: `silu = torch.tanh` is torch's own. Its name must match too.
+**Wrong guesses.** That it is enough to ask whose code a function is: `silu = torch.tanh` is torch's own. Its name must match too. An independent tester (a model) then showed the same with Cohere's `rotate_half` in Llama, and that following names alone loses what the package `kernels` has wrapped. So all functions of a model's file are checked as well.
 
 **Left.** A process can always deceive a check that runs in it. A change that comes and goes between two looks is not seen (`vllm-misses-a-write-between-looks`), nor is code that is reached only through a table or a compiled extension.

@@ -12,4 +12,4 @@
 
 **Cost.** Once the served version is deleted, a switch to one that names its tensors otherwise needs a restart.
 
-**Wrong guesses.** That a copy of the parameters could be the way back. SGLang's rollback would pack them a second time.
+**Wrong guesses.** That a copy of the parameters could be the way back. SGLang's rollback would pack them a second time. And that the head may always be absent: an independent tester (a model) ended an engine with an untied one.

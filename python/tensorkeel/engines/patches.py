@@ -90,6 +90,10 @@ def _reached_from(kind: type) -> dict[_Place, object]:
     places: list[_Place] = [(kind, name) for name in dir(kind) if _ENTRY.fullmatch(name)]
     places += [(torch.Tensor, name) for name in _OPERATORS]
     places += [(torch.nn.functional, "scaled_dot_product_attention")]  # Attention is called through a table.
+    if kind.__module__.startswith("transformers.models."):
+        # Kernels' wrappers and scripted functions hide what they call.
+        home = sys.modules[kind.__module__]
+        places += [(home, name) for name in _functions_of(home)]
     while places:
         if (place := places.pop()) in found or not callable(code := _at(*place)) or isinstance(code, type):
             continue
@@ -113,9 +117,20 @@ def _is_in_its_place(code: Any, owner: Any, name: str) -> bool:
     while _is_a_standard_wrapper(code):
         code = code.__wrapped__
     if owner not in _TORCH:
-        return is_known(code)
+        return is_known(code) and not _is_borrowed(code, owner, name)
     is_native = inspect.isbuiltin(code) or inspect.ismethoddescriptor(code)
     return (is_native or is_known(code)) and getattr(code, "__name__", "") in (name, _ALIASES.get(name))
+
+
+def _is_borrowed(code: Any, owner: Any, name: str) -> bool:
+    """Whether it is a model's function that was written for another place."""
+    inner = inspect.unwrap(code)
+    if not isinstance(inner, FunctionType) or not inner.__module__.startswith("transformers.models."):
+        return False
+    origin = inner.__module__, inner.__qualname__
+    if isinstance(owner, type):
+        return origin not in [(base.__module__, f"{base.__qualname__}.{name}") for base in owner.__mro__]
+    return name in _functions_of(owner) and origin != (owner.__name__, name)
 
 
 def _is_a_standard_wrapper(code: Any) -> bool:

@@ -74,8 +74,12 @@ def _is_needed(model: torch.nn.Module, name: str, config: Any, stages: int) -> b
         return False
     if stages > 1:
         return bool(re.search(r"model\.layers\.\d", name))
-    has_own_head = config.is_generation and not getattr(config.hf_text_config, "tie_word_embeddings", True)
-    return "lm_head" not in path or (has_own_head and not getattr(config.hf_config, "tie_word_embeddings", 0))
+    return "lm_head" not in path or has_own_head(config)
+
+
+def has_own_head(config: Any) -> bool:
+    is_untied = config.is_generation and not getattr(config.hf_text_config, "tie_word_embeddings", True)
+    return is_untied and not getattr(config.hf_config, "tie_word_embeddings", 0)
 
 
 def _starts(model: torch.nn.Module) -> dict[Part, torch.Tensor]:

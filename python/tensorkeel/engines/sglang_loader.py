@@ -15,12 +15,12 @@ from transformers.conversion_mapping import get_checkpoint_conversion_mapping
 import tensorkeel as tk
 from tensorkeel.engines.checkout import mirror, open_weights
 from tensorkeel.engines.provenance import noting
+from tensorkeel.engines.sglang_filling import has_own_head
 from tensorkeel.engines.tensors import private_tensors
 
 Tensors = Iterator[tuple[str, torch.Tensor]]
 _Shapes = set[tuple[str, torch.Size]]
 
-_OPTIONAL = ("lm_head.weight", "inv_freq")
 _STACKING = [("MergeModulelist", 0), ("Concatenate", 1)]
 
 
@@ -31,9 +31,10 @@ class _WayBack:
         self._served: tuple[str, _Shapes] | None = None
         self._read: tuple[str, _Shapes] | None = None
 
-    def check(self, folder: str, tensors: Tensors) -> None:
+    def check(self, folder: str, tensors: Tensors, config: Any) -> None:
         """Refuses tensors that may have a gap, if the served version can no longer be loaded."""
-        shapes = {(name, tensor.shape) for name, tensor in tensors if not name.endswith(_OPTIONAL)}
+        optional = ("inv_freq",) if has_own_head(config) else ("inv_freq", "lm_head.weight")
+        shapes = {(name, it.shape) for name, it in unstacked(tensors, config) if not name.endswith(optional)}
         if self._served and self._served[0] != folder and (lacking := self._served[1] - shapes):
             try:
                 open_weights(tk.connect(lightly=True), self._served[0]).release()
@@ -60,7 +61,7 @@ def weights_of(loader: Any, source: Any) -> Tensors:
     """
     read = _tensors(loader, source)
     if source.model_config and not source.model_config.is_draft_model:
-        way_back.check(source.model_or_path, unstacked(iter(read), source.model_config))
+        way_back.check(source.model_or_path, iter(read), source.model_config)
     tensors = noting(source.model_or_path, _emptying(read))
     if (draft := loader.load_config.draft_model_idx) is None:
         return ((source.prefix + name, tensor) for name, tensor in tensors)

@@ -390,8 +390,11 @@ impl Turn {
             // Room for a copy would be made at the cost of other sessions.
             if rejoining > 0 {
                 match Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await {
-                    // A view outlasts the node's restart.
-                    Err(Error::Miss(_)) if may_copy => {}
+                    // A view outlasts the node's restart. It is pinned, so there may never be room for its copy.
+                    Err(miss @ Error::Miss(_)) if may_copy => {
+                        let outcome = Box::pin(send(copied.clone())).await;
+                        return outcome.map_err(|it| if matches!(it, Error::Full(_)) { miss } else { it });
+                    }
                     outcome => return outcome,
                 }
             }

@@ -306,7 +306,7 @@ pub(crate) async fn a_replica_whose_memory_is_damaged_passes_on_no_wrong_byte() 
     fleet.damage_memory(others[0], &model[1].1[700_000..])?;
     assert!(matches!(liar.shard("part-001").await?.verify(), Err(Error::Miss(_))));
 
-    fleet.load(others[1], "1", &model).await?;
+    assert_holds(&fleet.clients[others[1]].unverified().weights("model", "1").await?, &model).await?;
 
     assert!(fleet.log(others[1])?.contains("a chunk that is wrong"), "the liar was never asked");
     Ok(())

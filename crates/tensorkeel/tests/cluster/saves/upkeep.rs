@@ -196,7 +196,7 @@ pub(crate) async fn a_load_that_meets_rot_gets_the_other_copy_or_nothing() -> Re
     let client = cluster.connect(0).await?;
     let load = async |client: Client, shard: usize| {
         let name = files.0[shard].0.as_str();
-        client.open_weights(MODEL, "1", Some(&[name])).await?.shard(name).await
+        client.unverified().open_weights(MODEL, "1", Some(&[name])).await?.shard(name).await
     };
 
     flip(&cluster, 0, &files.0[1].1, 300_000)?;
