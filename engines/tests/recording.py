@@ -41,7 +41,9 @@ def _record(method: str, name: str) -> None:
     def recorded(cache, keys, *arguments, **options):
         result, after = real(cache, keys, *arguments, **options), options.get("after")
         line = json.dumps([[key.hex() for key in keys], after and after.hex()])
-        sys.stderr.write(f"called {name} {line}\n")
+        # A witness calls every few seconds, whatever the engine is asked.
+        if cache.namespace != "vllm-witnesses":
+            sys.stderr.write(f"called {name} {line}\n")
         return result
 
     setattr(tk.Cache, method, recorded)
