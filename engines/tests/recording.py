@@ -42,7 +42,7 @@ def _record(method: str, name: str) -> None:
         result, after = real(cache, keys, *arguments, **options), options.get("after")
         line = json.dumps([[key.hex() for key in keys], after and after.hex()])
         # A witness calls every few seconds, whatever the engine is asked.
-        if cache.namespace != "vllm-witnesses":
+        if not sys._getframe(1).f_globals["__name__"].endswith(".witnesses"):
             sys.stderr.write(f"called {name} {line}\n")
         return result
 
