@@ -1,13 +1,14 @@
-# Loaders took an alias's former version
+# Loaders take an alias's former version
 
-**How it showed.** On a cut-off host, a checkout of an alias gave the version that the alias had left.
+**How it shows.** On a cut-off host, a checkout of an alias gives the version that the alias has left.
 
-**Found by.** Not recorded. It was a known issue, with a script.
+**Found by.** An independent tester (a model).
 
-**Cause.** The answer was marked `stale`, and the loaders only warned.
+**Cause.** The answer is marked `stale`, and the loaders only warn.
 
-**Fix.** A checkout refuses a stale answer unless it asked for that version by its own name.
+**Fix.** None. A checkout was made to refuse a stale alias, and that was undone.
 
-**Test.** `test_an_isolated_host_checks_out_a_version_but_no_alias`.
+**Test.** `known_issues/loaders-accept-stale-weights.py` is expected to fail.
 
-**Cost.** Without etcd, an engine starts only from a checkout or a version's own name, not from `latest`.
+**Wrong guesses.** That refusing costs little. `latest` is the default, so no such engine could restart while etcd was down, although its node had the weights and the alias had not moved. The manual promises that it can.
+A fix must tell a host that is cut off from an etcd that is down for all, for example by asking other nodes.

@@ -141,9 +141,7 @@ def test_a_checkout_without_etcd_is_served_with_a_warning(
         client.alias("stale", "latest", "1")
         cluster.metadata.kill()
 
-        assert bytes(open_weights(client, checkout(client, "stale", "1")).shards["weights.bin"]) == b"first"
-        with pytest.raises(tk.Unavailable, match="name a version"):
-            checkout(client, "stale")
+        assert bytes(open_weights(client, checkout(client, "stale")).shards["weights.bin"]) == b"first"
 
     assert caplog.text.count("etcd did not answer") == 2
 

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 import tensorkeel as tk
 from support import MIB, fresh, holds, retried, until
-from tensorkeel.engines.checkout import checkout
 
 
 def owned_by(cluster: tk.LocalCluster, host: int) -> str:
@@ -86,22 +85,6 @@ def test_an_isolated_host_serves_its_copy_and_says_that_it_may_be_old(small_clus
     blocks = cache.read("agent", timeout=2)
     assert blocks.stale
     assert holds(blocks, contents)
-
-
-def test_an_isolated_host_checks_out_a_version_but_no_alias(
-    small_cluster: tk.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    client = small_cluster.connect(0)
-    client.publish("policy", "1", {"config.json": b"{}"})
-    client.alias("policy", "live", "1")
-    folder = checkout(client, "policy", "live")
-
-    small_cluster.isolate(0)
-
-    assert checkout(client, "policy", "1") == folder
-    with pytest.raises(tk.Unavailable, match="name a version"):
-        checkout(client, "policy", "live")
 
 
 def test_a_client_goes_on_after_its_whole_cluster_was_stopped_and_started() -> None:

@@ -37,11 +37,6 @@ _SIDE_FILE_BYTES = 64 << 20
 def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
     """Returns the folder of a version, and has all of that version brought into this node's memory."""
     with client.weights(model, version, wait=False, timeout=SHARD_TIMEOUT_S) as weights:
-        if weights.stale and weights.version != version:
-            raise tk.Unavailable(
-                f"etcd did not answer, so {model}@{version} may no longer be {weights.version}: "
-                "try again, or name a version"
-            )
         _warn_if_stale(model, weights)
         is_stale = weights.stale
         files = {
@@ -156,7 +151,8 @@ def main() -> None:
 def _warn_if_stale(model: str, weights: tk.Weights) -> None:
     if weights.stale:
         logging.getLogger("tensorkeel").warning(
-            "tensorkeel: etcd did not answer, so %s@%s is what the node last knew. It may have been deleted.",
+            "tensorkeel: etcd did not answer, so %s@%s is what the node last knew. "
+            "It may have been deleted, and an alias may have moved on.",
             model,
             weights.version,
         )
