@@ -5,10 +5,10 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 7 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 48 |
-| no bug | It did not happen in a real try, or breaks no promise | 5 |
-| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 132 |
+| fixed | The commit with that subject has the fix and its test | 12 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 45 |
+| no bug | It did not happen in a real try, or breaks no promise | 7 |
+| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 128 |
 
 ## From the journal of bugs
 
