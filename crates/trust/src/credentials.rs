@@ -48,9 +48,11 @@ impl Credentials {
         Ok(this)
     }
 
-    /// The same, with the revocations that `dir` has now, whatever state its other files are in.
+    /// The same, with the revocations in `dir` added to its own, whatever state its other files are in.
     pub fn with_revocations_of(&self, dir: &Path) -> Result<Self, TrustError> {
-        Ok(Self { revocations: Revocations::load_all(dir)?, ..self.clone() })
+        let mut this = self.clone();
+        Revocations::load_all(dir)?.into_iter().for_each(|list| list.add_to(&mut this.revocations));
+        Ok(this)
     }
 
     /// Whether any certificate of `chain` has been revoked.
@@ -137,6 +139,17 @@ mod tests {
             .issue(Role::Node, Duration::from_secs(3600), dir.path())
             .unwrap();
         dir
+    }
+
+    #[test]
+    fn a_missing_folder_undoes_no_revocation() {
+        let dir = issued();
+        let before = Credentials::load(dir.path()).unwrap();
+        Authority::open(dir.path()).unwrap().revoke(&dir.path().join(CERTIFICATE_FILE)).unwrap();
+        let told = before.with_revocations_of(dir.path()).unwrap();
+
+        assert!(told.with_revocations_of(&dir.path().join("missing")).unwrap().revokes(&before.chain()));
+        assert!(told.with_revocations_of(dir.path()).unwrap() == told);
     }
 
     #[test]

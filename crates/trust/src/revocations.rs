@@ -56,6 +56,13 @@ impl Revocations {
         Ok(lists)
     }
 
+    pub(crate) fn add_to(self, lists: &mut Vec<Self>) {
+        match lists.iter_mut().find(|it| it.issuer == self.issuer) {
+            Some(list) => list.serials.extend(self.serials),
+            None => lists.push(self),
+        }
+    }
+
     pub(crate) fn lists(&self, certificate: &[u8]) -> bool {
         !self.serials.is_empty()
             && parse_x509_certificate(certificate).is_ok_and(|(_, it)| {

@@ -35,6 +35,7 @@ struct Shared {
     done_bytes: AtomicU64,
     copies: AtomicU64,
     broken: AtomicBool,
+    has_made_way: AtomicBool,
     /// The node supplies it, since one of several writers does not know it.
     manifest: OnceLock<(Blob, Bytes)>,
 }
@@ -63,6 +64,7 @@ impl Feed {
             done_bytes: 0.into(),
             copies: 1.into(),
             broken: false.into(),
+            has_made_way: false.into(),
             manifest: OnceLock::new(),
         };
         Ok((Self(Arc::new(shared), Arc::default()), offer))
@@ -76,6 +78,15 @@ impl Feed {
     /// Whether the publisher has kept the order waiting for bytes. It does not block.
     pub(super) fn has_paused(&self) -> bool {
         self.1.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn note_made_way(&self) {
+        self.0.has_made_way.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether an order of this publish has made way for another.
+    pub(super) fn has_made_way(&self) -> bool {
+        self.0.has_made_way.load(Ordering::Relaxed)
     }
 
     /// Waits until the publisher has sent the rest of a blob that nobody wants any more.
@@ -272,6 +283,7 @@ mod tests {
             line: Mutex::new(line),
             done_bytes: 0.into(),
             broken: false.into(),
+            has_made_way: false.into(),
             manifest: OnceLock::new(),
         };
         let mut feed = Feed(Arc::new(shared), Arc::default());

@@ -25,6 +25,8 @@ pub(super) struct Keep {
     pub(super) unproven: Vec<Delta>,
     /// The holder is loading them into its memory.
     pub(super) are_arriving: bool,
+    /// The asker has made way for another, and so is too slow to displace anybody.
+    pub(super) has_made_way: bool,
 }
 
 impl Keep {
@@ -37,6 +39,7 @@ impl Keep {
             supplied: BTreeSet::new(),
             unproven: Vec::new(),
             are_arriving: false,
+            has_made_way: false,
         }
     }
 }

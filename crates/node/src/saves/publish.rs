@@ -356,6 +356,7 @@ impl<'a> Publish<'a> {
             let mut order = self.saves.order(upload, &contents, sources);
             order.supplied = order.blobs.iter().copied().filter(|it| self.supplies.contains(it)).collect();
             order.are_arriving = loaders.contains(&holder.id);
+            order.has_made_way = self.feed.has_made_way();
             // The other holders' files have the same hashes, so one proof is enough.
             if receipts.is_empty() && contents.stamp == 0 {
                 let is_new = |it: &&Delta| it.patches().last().is_some_and(|it| self.supplies.contains(&it));
@@ -415,7 +416,10 @@ impl<'a> Publish<'a> {
                     return Err(self.changed(blob));
                 }
                 // The holder has made way for another order, and is not to blame.
-                Err(Refusal::Silent(_)) if has_paused => return Ok(false),
+                Err(Refusal::Silent(_)) if has_paused => {
+                    self.feed.note_made_way();
+                    return Ok(false);
+                }
                 Err(refusal) => {
                     self.shun(holder, refusal);
                     return Ok(false);

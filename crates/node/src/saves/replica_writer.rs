@@ -82,7 +82,10 @@ impl ReplicaWriter {
     }
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
-        let mut lock = self.wait_for(order, asker, || self.disk.try_lock(order.placement_group))?;
+        let mut lock = self.wait_for(order, asker, || {
+            let holds_back = order.has_made_way && self.disk.is_taken(order.placement_group);
+            if holds_back { None } else { self.disk.try_lock(order.placement_group) }
+        })?;
         let claim = self.claim(order, asker).map(|claim| lock.spend(claim));
         // Without room, what is here is still linked and mended. The manifest alone is not worth a directory.
         if let Err(refusal) = &claim

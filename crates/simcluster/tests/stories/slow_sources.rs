@@ -74,3 +74,13 @@ fn a_repeat_behind_a_silent_publisher_ends_by_its_timeout_or_passes_it() {
     story(async || through(0).await);
     story(async || through(1).await);
 }
+
+#[test]
+fn two_slow_publishers_of_one_version_both_finish() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        let both = futures::future::try_join(publish_slowly(&sim, 0), publish_slowly(&sim, 0));
+
+        tokio::time::timeout(Duration::from_secs(500), both).await?.map(drop)
+    });
+}

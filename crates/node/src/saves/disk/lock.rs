@@ -39,6 +39,11 @@ pub(in crate::saves) struct PlacementGroupLock {
 }
 
 impl Disk {
+    /// Whether somebody has the lock of `placement_group`. Asking does not make it wanted.
+    pub(in crate::saves) fn is_taken(&self, placement_group: PlacementGroupId) -> bool {
+        self.index.lock().placement_groups.get(&placement_group).is_some_and(|it| it.taken)
+    }
+
     /// The lock of `placement_group`, unless somebody else has it. It touches no file.
     pub(in crate::saves) fn try_lock(
         self: &Arc<Self>,
