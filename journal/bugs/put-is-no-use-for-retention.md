@@ -1,15 +1,11 @@
-# A repeated put was no use for a retention
+# A repeated put is no use for a retention
 
-**How it showed.** A tenant's blocks were deleted a moment after a put of them was acknowledged.
+**How it showed.** A tenant's retention deletes blocks that were just put again.
 
-**Found by** an independent tester (a model).
+**Found by.** An independent tester (a model).
 
-**Cause.** A put whose keys were all in memory answered from there, and renewed nothing.
+**Cause.** A put that is answered from memory records no use.
 
-**Fix.** Such a put counts as a hit.
+**Fix.** None. Counting it as a use of its chain was undone: an independent tester showed that putting a system prompt then kept a finished conversation's private blocks, which is worse. Uses must be counted by block.
 
-**Test.** The story `tenants::a_retention_counts_from_the_last_put`.
-
-**Cost.** Those puts are reported to the shard in batches, as hits are.
-
-**Wrong guesses.** None.
+**Test.** `known_issues/put-is-no-use-for-retention.py` is expected to fail.

@@ -210,10 +210,6 @@ impl Prefixes {
                 return Ok(Some(Vec::new()));
             }
         }
-        // A tenant's retention counts from this put, although it stores nothing.
-        if namespace.tenant().is_some() {
-            self.sessions.note_hit(chunk.id());
-        }
         Ok(Some((first..first + count).map(|block| chunk.version(block as usize)).collect()))
     }
 

@@ -302,23 +302,6 @@ fn a_retention_keeps_a_prompt_in_use_that_a_freed_session_had_used_last() {
 }
 
 #[test]
-fn a_retention_counts_from_the_last_put() {
-    story(async || {
-        let sim = Sim::start(Shape::in_memory(3)).await;
-        let own = cache(&sim, 0, "acme");
-        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(20))).await?;
-
-        for _ in 0..2 {
-            own.put(blocks(0..4)).await?;
-            sim.rest(15).await;
-        }
-
-        assert_eq!(own.resolve(&keys(0..4)).await?.len(), 4);
-        Ok(())
-    });
-}
-
-#[test]
 fn byte_hours_do_not_fall_whichever_node_is_silent() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
