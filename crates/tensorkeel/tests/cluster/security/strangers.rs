@@ -193,7 +193,10 @@ async fn a_stranger_cannot_publish_to_a_disk() -> Result<()> {
             let (placement_group, blob) =
                 (PlacementGroupId { upload: UploadId(1), index: 0 }, Blob::of(b"poison"));
             let (sources, supplied, unproven) = (Vec::<NodeId>::new(), vec![blob], Vec::<()>::new());
-            stream.send(&(KEEP, placement_group, vec![blob], sources, supplied, unproven, false), Turn)?;
+            stream.send(
+                &(KEEP, placement_group, vec![blob], sources, supplied, unproven, false, false),
+                Turn,
+            )?;
             loop {
                 let mut header = [0; 4];
                 stream.read_exact(&mut header, Turn)?;
