@@ -184,7 +184,7 @@ Each is described as it was then, and some rows overlap.
 | autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | not yet tried |  |
 | lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | not yet tried |  |
 | hybrid-state-is-not-written | The adapters keep a hybrid's latest state off the drives, so one crash loses it whatever the parity | not yet tried |  |
-| prune-deletes-served-weights | A prune deletes a version that engines still serve from copied weights, or that is open only on a silent node | open | `prune-deletes-copied-weights`. Silent nodes are fixed |
+| prune-deletes-served-weights | A prune deletes a version that engines still serve from copied weights, or that is open only on a silent node | fixed | [Journal](bugs/prune-deletes-copied-weights.md) |
 | tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | open | `tenants-escape-namespace-quota` |
 | tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | not yet tried |  |
 | tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | open | `tenants-share-forgets-its-demand` |

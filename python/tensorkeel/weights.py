@@ -102,13 +102,14 @@ class WeightsHandle:
 
     def release(self) -> None:
         """Lets go of the pin, as the end of a ``with`` block does."""
-        self._native.release()
+        self._native.release(has_failed=False)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self._native.release()
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        # A generator that is closed early has given all that was wanted of it.
+        self._native.release(has_failed=kind not in (None, GeneratorExit))
 
     def __repr__(self) -> str:
         count = len(self.shards)

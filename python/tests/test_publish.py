@@ -159,6 +159,22 @@ def test_a_prune_keeps_the_last_versions(client: tk.Client, model: str) -> None:
         client.prune(model + "-mistyped", keep_last=2)
 
 
+def test_a_prune_spares_the_version_that_a_living_process_has_loaded_last(
+    small_cluster: tk.LocalCluster,
+) -> None:
+    trainer, socket = small_cluster.connect(0), small_cluster.socket(1)
+    for version in "12345":
+        trainer.publish("m", version, {"a": version.encode()})
+    code = f"import tensorkeel; tensorkeel.connect({str(socket)!r}).weights('m', '1').release()"
+    subprocess.run([sys.executable, "-c", code], check=True)
+    for version in "23":
+        tk.connect(socket).weights("m", version).release()
+    with pytest.raises(KeyError), tk.connect(socket).weights("m", "4") as refused:
+        refused.shards["absent"]
+
+    assert trainer.prune("m", keep_last=1) == ["1", "2", "4"]
+
+
 def test_an_interrupted_publish_is_invisible_and_resumes(client: tk.Client, model: str) -> None:
     files = {f"{number}.bin": os.urandom(MIB) for number in range(32)}
 

@@ -19,6 +19,7 @@
 //! | `usage/<tenant>` | its byte-hours, which a restore leaves alone | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
 //! | `weights/r/<model>@<version>` | what the name of a deleted version means | no |
+//! | `weights/h/<model>@<node key>` | that node's [horizon](crate::horizons) | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
 //! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
 //!
@@ -195,6 +196,14 @@ impl Keys {
         let names =
             text.split_once('@').and_then(|(model, version)| model.parse().ok().zip(version.parse().ok()));
         names.ok_or_else(|| unreadable(record, Unreadable::malformed("its key names no version")))
+    }
+
+    pub(crate) fn horizons(&self, model: &ModelName) -> Bytes {
+        self.key(format_args!("weights/h/{model}@"))
+    }
+
+    pub(crate) fn horizon(&self, model: &ModelName, node: NodeKey) -> Bytes {
+        self.key(format_args!("weights/h/{model}@{:016x}", node.0))
     }
 
     pub(crate) fn uploads(&self) -> Bytes {

@@ -14,6 +14,7 @@ mod expiry;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod history;
+mod horizons;
 mod keys;
 mod members;
 mod model_record;

@@ -277,8 +277,12 @@ impl Catalog {
         // Taken before the request, since calls that overlap may be answered in any order.
         let floor = self.guard.models.borrow().get(name).cloned();
         let key = self.keys.model(name);
-        ops.push(Op::get(key.clone()));
+        let horizon = self.own_horizon(name);
+        ops.extend([key.clone()].into_iter().chain(horizon.clone()).map(Op::get));
         let mut records = self.transact(ops).await?.records;
+        if let Some(horizon) = records.pop_if(|record| Some(&record.key) == horizon.as_ref()) {
+            self.remove_horizon(horizon.key).await?;
+        }
         let record = records.pop_if(|record| record.key == key);
         Ok((self.admit_model(name, floor.as_ref(), record.as_ref()).await?, records))
     }

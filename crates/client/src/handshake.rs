@@ -30,6 +30,18 @@ pub(crate) async fn greet(
     path: &Path,
     paging: Paging,
 ) -> Result<(std::os::unix::net::UnixStream, Welcome, Memory)> {
+    let (socket, welcome, descriptors) = hello(path).await?;
+    let memory = tokio::task::spawn_blocking(move || map(descriptors, paging))
+        .await
+        .map_err(io::Error::from)
+        .flatten();
+    let memory = memory
+        .map_err(|error| Error::Unavailable(format!("cannot map the memory of {}: {error}", welcome.name)))?;
+    Ok((socket, welcome, memory))
+}
+
+/// The same, but it gives the memory's descriptors and maps nothing.
+pub(crate) async fn hello(path: &Path) -> Result<(std::os::unix::net::UnixStream, Welcome, Vec<OwnedFd>)> {
     let failed = |error| Error::Unavailable(format!("no node answers at {}: {error}", path.display()));
     if let Some(stranger) = squatter(path).map_err(failed)? {
         return Err(Error::Denied(format!("the directory of {} belongs to user {stranger}", path.display())));
@@ -37,13 +49,7 @@ pub(crate) async fn greet(
     let mut socket = UnixStream::connect(path).await.map_err(failed)?;
     let (welcome, descriptors) = exchange(&mut socket).await.map_err(failed)?;
     let welcome = welcome?;
-    let memory = tokio::task::spawn_blocking(move || map(descriptors, paging))
-        .await
-        .map_err(io::Error::from)
-        .flatten();
-    let memory = memory
-        .map_err(|error| Error::Unavailable(format!("cannot map the memory of {}: {error}", welcome.name)))?;
-    Ok((socket.into_std().map_err(failed)?, welcome, memory))
+    Ok((socket.into_std().map_err(failed)?, welcome, descriptors))
 }
 
 /// Another user who has made this one's default directory, and so could pose as its node.

@@ -20,6 +20,7 @@
 mod arena;
 mod blocks;
 mod cache;
+mod claims;
 mod client;
 mod connection;
 mod deadline;
@@ -49,6 +50,7 @@ pub use arena::Arena;
 pub use blocks::{Block, Blocks};
 pub use bytes::Bytes;
 pub use cache::Cache;
+pub use claims::{Claim, Claims};
 pub use client::{Client, DEFAULT_TIMEOUT};
 #[cfg(feature = "fuzzing")]
 pub use publish::check_safetensors;

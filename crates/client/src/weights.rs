@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::{Deref, Range};
+use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -23,13 +24,14 @@ use crate::tensors::TensorIndex;
 use crate::{Client, DEFAULT_TIMEOUT};
 
 /// How often open weights look for a new life of their node.
-const RESTART_POLL: Duration = Duration::from_millis(250);
+pub(crate) const RESTART_POLL: Duration = Duration::from_millis(250);
 
 /// Some or all shards of one version. They stay in memory until this, its clones, and every
 /// [`Shard`] and tensor taken from it are dropped. All engines on a node share one copy.
 #[derive(Clone)]
 pub struct Weights {
     pinned: Arc<Pinned>,
+    model: ModelName,
     pub(crate) tensors: Arc<Mutex<TensorIndex>>,
     timeout: Duration,
 }
@@ -102,8 +104,8 @@ impl Client {
         let places = opened.shards.iter().map(|_| OnceLock::new()).collect();
         let pinned =
             Arc::new(Pinned { client: self.with_timeout(DEFAULT_TIMEOUT), connection, opened, places });
-        tokio::spawn(Self::tell_later_lives(model, Arc::downgrade(&pinned)));
-        Ok(Weights { pinned, tensors: Arc::default(), timeout: deadline.timeout })
+        tokio::spawn(Self::tell_later_lives(model.clone(), Arc::downgrade(&pinned)));
+        Ok(Weights { pinned, model, tensors: Arc::default(), timeout: deadline.timeout })
     }
 
     /// Weights outlast their node. Each of its later lives learns that they are open, so that no prune deletes them.
@@ -153,6 +155,14 @@ impl Client {
 }
 
 impl Weights {
+    pub(crate) fn model(&self) -> &ModelName {
+        &self.model
+    }
+
+    pub(crate) fn socket(&self) -> &Path {
+        self.pinned.client.socket()
+    }
+
     /// The same shards with another timeout for each wait.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tensorkeel_client::{Dtype, Error, Shard};
+use tensorkeel_client::{Claim, Claims, Dtype, Error, Shard};
 
 use crate::arguments::Timeout;
 use crate::call::Call;
@@ -13,6 +13,9 @@ use crate::dlpack::{Element, Layout};
 use crate::memory::Memory;
 use crate::private_shard::PrivateShard;
 use crate::process::Local;
+
+/// Locked only under the GIL, so never at the moment of a fork.
+static CLAIMS: Mutex<Option<Local<Claims>>> = Mutex::new(None);
 
 #[pymethods]
 impl Client {
@@ -26,6 +29,7 @@ impl Client {
         timeout: Timeout,
     ) -> PyResult<Call> {
         let (limit, client) = (timeout.0, self.within(timeout)?);
+        let claims = claims();
         Ok(Call::new(async move {
             let start = std::time::Instant::now();
             let shards: Option<Vec<&str>> =
@@ -34,15 +38,18 @@ impl Client {
                 true => client.open_upcoming_weights(&model, &version, shards.as_deref()).await?,
                 false => client.open_weights(&model, &version, shards.as_deref()).await?,
             };
+            let in_time = || weights.with_timeout(limit.saturating_sub(start.elapsed()));
             if wait {
-                weights.with_timeout(limit.saturating_sub(start.elapsed())).shards().await?;
+                in_time().shards().await?;
             }
+            let claim = claims.claim(&in_time()).await?;
             Ok::<_, Error>(Weights {
                 version: weights.version().to_string(),
                 digest: weights.digest().to_string(),
                 stale: weights.stale(),
                 names: weights.names().map(String::from).collect(),
                 weights: Local::new(Mutex::new(Some(weights))),
+                claim: Local::new(Mutex::new(Some(claim))),
             })
         }))
     }
@@ -52,6 +59,7 @@ impl Client {
 #[pyclass(module = "tensorkeel._native", frozen)]
 pub(crate) struct Weights {
     weights: Local<Mutex<Option<tensorkeel_client::Weights>>>,
+    claim: Local<Mutex<Option<Claim>>>,
     #[pyo3(get)]
     version: String,
     #[pyo3(get)]
@@ -111,9 +119,19 @@ impl Weights {
         }))
     }
 
-    fn release(&self) {
+    fn release(&self, has_failed: bool) {
+        let claim = self.claim.here().and_then(|claim| claim.lock().take());
+        claim.filter(|_| has_failed).into_iter().for_each(Claim::withdraw);
         drop(self.weights.here().map(|weights| weights.lock().take()));
     }
+}
+
+/// This process's claims. An engine copies its weights, and goes on serving them without any client.
+fn claims() -> Claims {
+    let mut current = CLAIMS.lock();
+    let claims = current.as_ref().and_then(Local::here).cloned().unwrap_or_default();
+    *current = Some(Local::new(claims.clone()));
+    claims
 }
 
 /// What DLPack is told of a tensor, unless its elements cannot be grouped into bytes.

@@ -179,6 +179,7 @@ impl Request {
                         | WeightsRequest::Describe(..)
                         | WeightsRequest::Await(_)
                         | WeightsRequest::Mend(_)
+                        | WeightsRequest::Claim(_)
                 )
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })

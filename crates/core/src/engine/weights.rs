@@ -37,6 +37,9 @@ pub enum WeightsRequest {
     DeclaredFor(ModelName, Vec<Name>, Duration),
     /// Has the node hash a shard that the caller has pinned, and load again what has rotted. Answered as `Await` is.
     Mend(Blob),
+    /// Names the versions that prunes must spare, until this connection names others or ends. Answered by
+    /// [`WeightsResponse::Claimed`].
+    Claim(BTreeSet<(ModelName, VersionName)>),
 }
 
 /// Some or all shards of a version.
@@ -65,6 +68,8 @@ pub enum WeightsResponse {
     InUse(BTreeSet<VersionName>),
     /// The generation of the model's record, and the versions that may go from it, oldest first.
     Prunable(u64, Vec<VersionName>),
+    /// The claim stands.
+    Claimed,
 }
 
 /// Shards that are pinned until [`super::Request::Release`] or the engine's death.

@@ -29,7 +29,7 @@ mod wire;
 mod writers;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -42,7 +42,7 @@ use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{
     Located, Model, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
 };
-use tensorkeel_core::{Member, NodeId, NodeKey, Result};
+use tensorkeel_core::{Member, Name, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::{Holding, Hosts, Question};
 use tensorkeel_transport::{Service, Streams};
 use tokio::sync::watch;
@@ -177,6 +177,15 @@ impl Saves {
     /// The record of a model, as etcd has it now.
     pub(crate) async fn model(&self, name: &ModelName) -> Result<Model> {
         self.models.read(name).await
+    }
+
+    /// For each member that has not `answered`, the last generation of a model that it can know, if etcd can tell.
+    pub(crate) async fn horizons(
+        &self,
+        name: &ModelName,
+        answered: &BTreeSet<NodeId>,
+    ) -> Result<BTreeMap<Name, Option<u64>>> {
+        self.models.catalog.horizons(name, answered).await.map_err(models::failed)
     }
 
     /// When `version` was last deleted, if it ever was. One that a restore has lost may come back.

@@ -38,12 +38,11 @@ use tokio::time::{Instant, timeout_at};
 use self::cache::WeightCache;
 use self::declared::Declared;
 use self::holds::Holds;
-use self::pruning::Pruning;
 use self::relay::Relay;
 use self::rollout::{Order, Standing};
 use self::spread::{Cargo, Load, Spread};
 use self::upcoming::Upcoming;
-use self::usage::CarriedOver;
+use self::usage::{CarriedOver, Claims};
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -71,7 +70,7 @@ pub(crate) struct Weights {
     damaged_chunks: Rc<Cell<u64>>,
     declared: Declared,
     upcoming: Upcoming,
-    pruning: Pruning,
+    claims: Claims,
     carried_over: CarriedOver,
     orders: Rc<Calls<(Order, Selection, Moment), Standing>>,
     usage: Rc<Calls<usage::Question, BTreeSet<VersionName>>>,
@@ -133,7 +132,7 @@ impl Weights {
             damaged_chunks,
             declared: Declared::new(&config.data_dir),
             upcoming: Upcoming::default(),
-            pruning: Pruning::default(),
+            claims: Claims::default(),
             carried_over: CarriedOver::new(),
             orders: Calls::new(links.clone(), Channel::Rollouts),
             usage: Calls::new(links.clone(), Channel::WeightsInUse),
@@ -194,6 +193,10 @@ impl Weights {
             WeightsRequest::StillOpen(model, version) => {
                 let pin = engine.pin(self.carried_over.add(model, version.clone()), 0)?;
                 WeightsResponse::Opened(Opened { pin, version, stale: false, shards: Vec::new() })
+            }
+            WeightsRequest::Claim(versions) => {
+                self.claims.replace(engine.presence(), versions)?;
+                WeightsResponse::Claimed
             }
             WeightsRequest::Describe(model, version) => {
                 let located = self.saves.locate(&model, &version, deadline).await?;

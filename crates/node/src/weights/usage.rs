@@ -13,11 +13,17 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Weights;
 use super::rollout::ANSWER_TIME;
+use crate::engines::Presence;
+
+/// For each connection.
+const MAX_CLAIMS: usize = 1 << 16;
 
 /// What a node is asked about a model's versions.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     InUse(ModelName),
+    /// The same, and those that engines have claimed.
+    Needed(ModelName),
     DeclaredFor(ModelName, Duration),
 }
 
@@ -42,9 +48,32 @@ impl CarriedOver {
     }
 }
 
+/// The versions that engines serve from copies of their own, as each connection has last named them.
+#[derive(Default)]
+pub(super) struct Claims(RefCell<Vec<(Presence, Claimed)>>);
+
+type Claimed = BTreeSet<(ModelName, VersionName)>;
+
+impl Claims {
+    pub(super) fn replace(&self, engine: Presence, versions: Claimed) -> Result<()> {
+        if versions.len() > MAX_CLAIMS {
+            return Err(Error::Full(format!("an engine may claim {MAX_CLAIMS} versions")));
+        }
+        let mut all = self.0.borrow_mut();
+        all.retain(|(other, _)| *other != engine && !other.has_left());
+        all.push((engine, versions));
+        Ok(())
+    }
+
+    fn all(&self) -> Claimed {
+        self.0.borrow().iter().filter(|(engine, _)| !engine.has_left()).flat_map(|it| it.1.clone()).collect()
+    }
+}
+
 /// What those of `nodes` use that answer.
 pub(super) async fn gather(weights: &Weights, model: &ModelName, nodes: &[Name]) -> BTreeSet<VersionName> {
-    let answers = ask_each(weights, model, |member| nodes.contains(&member.name)).await;
+    let answers =
+        ask_each(weights, || Question::InUse(model.clone()), |member| nodes.contains(&member.name)).await;
     answers.into_iter().filter_map(|(_, answer)| answer).flatten().collect()
 }
 
@@ -69,21 +98,26 @@ pub(super) async fn declared_for(
 /// The caller's deadline does not shorten the wait, since every node would then seem silent.
 pub(super) async fn ask_each(
     weights: &Weights,
-    model: &ModelName,
+    question: impl Fn() -> Question,
     is_asked: impl Fn(&&Member) -> bool,
 ) -> Vec<(NodeId, Option<BTreeSet<VersionName>>)> {
     let asked =
         Vec::from_iter(weights.directory.machine().topology().members().filter(is_asked).map(|it| it.id));
-    join_all(asked.into_iter().map(async |node| (node, ask(weights, model, node).await))).await
+    join_all(asked.into_iter().map(async |node| (node, ask(weights, question(), node).await))).await
 }
 
-pub(super) async fn ask(weights: &Weights, model: &ModelName, node: NodeId) -> Option<BTreeSet<VersionName>> {
-    weights.usage.call(node, Question::InUse(model.clone()), Instant::now() + ANSWER_TIME).await?.ok()
+async fn ask(weights: &Weights, question: Question, node: NodeId) -> Option<BTreeSet<VersionName>> {
+    weights.usage.call(node, question, Instant::now() + ANSWER_TIME).await?.ok()
 }
 
 pub(super) async fn answer(weights: &Weights, question: Question) -> BTreeSet<VersionName> {
     match question {
         Question::InUse(model) => here(weights, &model).await,
+        Question::Needed(model) => {
+            let mut versions = here(weights, &model).await;
+            versions.extend(weights.claims.all().into_iter().filter(|it| it.0 == model).map(|it| it.1));
+            versions
+        }
         Question::DeclaredFor(model, age) => {
             let keys = weights.declared.keys_older_than(age).await.into_iter();
             keys.filter(|(name, _)| *name == model).map(|(_, version)| version).collect()

@@ -1,6 +1,6 @@
 //! A prune takes silence for no answer.
 
-use tensorkeel_client::Name;
+use tensorkeel_client::{Claims, Name};
 use tokio::time::Instant;
 
 use super::*;
@@ -76,6 +76,27 @@ fn a_version_stays_while_an_engine_has_it_open_from_its_nodes_last_life() {
 }
 
 #[test]
+fn a_version_that_an_engine_has_copied_stays_through_its_nodes_restarts() {
+    story(async || {
+        let (sim, claims) = (Sim::start(Shape::in_memory(3)).await, Claims::default());
+        publish(&sim, 0, "1", "one").await?;
+        publish(&sim, 0, "2", "two").await?;
+        claims.claim(&sim.client(2).weights(MODEL, "1").await?).await?;
+
+        for _ in 0..3 {
+            assert!(prune(&sim, 0).await?.is_empty());
+            sim.restart(2);
+            sim.ready().await?;
+        }
+
+        drop(claims);
+        sim.rest(1).await;
+        assert_eq!(prune(&sim, 0).await?, ["1"]);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_withdrawal_that_has_failed_does_not_end_a_later_rollout() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
@@ -135,6 +156,44 @@ fn all_steps_share_the_timeout() {
         let outcome = sim.client(0).with_timeout(timeout).prune(MODEL, 1.try_into()?).await;
 
         assert!(outcome.is_err() && began.elapsed() < timeout + Duration::from_millis(100));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_was_back_for_a_moment_keeps_what_it_may_have_opened() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        publish(&sim, 0, "0", "bytes").await?;
+        drop(sim.client(3).weights(MODEL, "0").await?);
+        sim.isolate(3);
+        prune(&sim, 0).await?;
+        publish(&sim, 0, "1", "bytes").await?;
+
+        // The node that prunes never hears of it.
+        sim.heal();
+        sim.partition(&[0], &[3]);
+        let _open = sim.client(3).with_timeout(TIMEOUT).weights(MODEL, "1").await?;
+        sim.isolate(3);
+        publish(&sim, 0, "2", "bytes").await?;
+
+        assert_eq!(prune(&sim, 0).await?, [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn any_node_prunes_what_was_saved_after_another_had_missed_a_host() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        sim.lose_power(3);
+        publish(&sim, 0, "0", "bytes").await?;
+        prune(&sim, 0).await?;
+        for version in ["1", "2"] {
+            publish(&sim, 0, version, "bytes").await?;
+        }
+
+        assert_eq!(prune(&sim, 1).await?, ["1"]);
         Ok(())
     });
 }
