@@ -35,6 +35,7 @@ const MAX_BATCH_BYTES: usize = 512 << 10;
 pub struct Backup {
     /// The cluster, and its members at the time. None may still run, and any may have saved files.
     pub census: Census,
+    expired: Vec<Member>,
     rules: Option<Bytes>,
     models: BTreeMap<ModelName, Model>,
     uploads: Vec<Upload>,
@@ -131,6 +132,7 @@ impl Record for Backup {
         }
         let Self {
             census: Census { cluster, initial_hosts, max_owners, members, absent },
+            expired,
             rules,
             models,
             uploads,
@@ -149,13 +151,14 @@ impl Record for Backup {
         };
         while tails.pop_if(|tail| tail.is_empty()).is_some() {}
         let absent = absent.iter().map(Member::write).collect();
+        let expired = expired.iter().map(Member::write).collect();
         let (revision, writer) = signature.map(|it| (it.revision, it.writer)).unzip();
-        (head, stored::BackupTail { tails, max_owners: *max_owners, absent, revision, writer })
+        (head, stored::BackupTail { tails, max_owners: *max_owners, absent, revision, writer, expired })
     }
 
     fn load(
         head: Self::Head,
-        stored::BackupTail { tails, max_owners, absent, revision, writer }: Self::Tail,
+        stored::BackupTail { tails, max_owners, absent, revision, writer, expired }: Self::Tail,
     ) -> Result<Self, Unreadable> {
         fn next<R: Record>(
             head: R::Head,
@@ -180,6 +183,7 @@ impl Record for Backup {
                 absent: absent.iter().map(|it| Member::read(it)).collect::<Result<_, _>>()?,
             },
             signature: revision.zip(writer).map(|(revision, writer)| Signature { revision, writer }),
+            expired: expired.iter().map(|it| Member::read(it)).collect::<Result<_, _>>()?,
             rules: head.rules.map(Bytes::from),
             models: models.collect::<Result<_, _>>()?,
             uploads: head.uploads.into_iter().map(|it| next(it, tails)).collect::<Result<_, _>>()?,
@@ -231,9 +235,10 @@ impl Catalog {
             let (model, version) = keys.retired_name(record)?;
             models.entry(model).or_default().recall(version, decode(record)?);
         }
-        let rules = under(&records, keys.rules()).next().map(|record| record.value.clone());
+        let rules = self.joined_rules(&records)?;
+        let expired = under(&records, keys.all_expired()).map(decode).collect::<Result<_>>()?;
         let signature = under(&records, keys.latest_writer()).next().map(Signature::of).transpose()?;
-        Ok(Backup { census, rules, models, uploads, placement_groups, signature })
+        Ok(Backup { census, expired, rules, models, uploads, placement_groups, signature })
     }
 
     /// Whether the store has every write that came before `backup`, which is of its generation. `None` if nobody can tell.
@@ -347,7 +352,8 @@ impl Catalog {
     }
 
     fn records_of(&self, backup: &Backup) -> impl Iterator<Item = (Bytes, Bytes)> {
-        let rules = backup.rules.iter().map(|rules| (self.keys.rules(), rules.clone()));
+        let rules = backup.rules.iter().flat_map(|rules| self.split_rules(rules));
+        let expired = backup.expired.iter().map(|it| (self.keys.expired(it.id.key), encode(it)));
         let models = backup.models.iter().flat_map(|(name, whole)| {
             let mut model = whole.clone();
             whole.retired.keys().for_each(|version| model.archive(version));
@@ -360,7 +366,7 @@ impl Catalog {
             .placement_groups
             .iter()
             .map(|placement_group| (self.keys.placement_group(placement_group.id), encode(placement_group)));
-        rules.chain(models).chain(uploads).chain(placement_groups)
+        rules.chain(expired).chain(models).chain(uploads).chain(placement_groups)
     }
 }
 
@@ -385,10 +391,17 @@ mod tests {
             members: Vec::new(),
             absent: Vec::new(),
         };
-        let (models, uploads, placement_groups) = Default::default();
+        let (expired, models, uploads, placement_groups) = Default::default();
         let signature = Some(Signature { revision: 9, writer: 0 });
-        let backup =
-            Backup { census, rules: Some("rules".into()), models, uploads, placement_groups, signature };
+        let backup = Backup {
+            census,
+            expired,
+            rules: Some("rules".into()),
+            models,
+            uploads,
+            placement_groups,
+            signature,
+        };
         let file = backup.encode();
         assert_eq!(Backup::decode(&file), Ok(backup));
 
@@ -411,6 +424,7 @@ mod tests {
         let models = [("model".parse().unwrap(), Model::default())].into();
         let backup = Backup {
             census,
+            expired: Vec::new(),
             rules: None,
             models,
             uploads: Vec::new(),

@@ -6,18 +6,18 @@
 use std::collections::BTreeSet;
 
 use tensorkeel_core::weights::PlacementGroup;
-use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig};
+use tensorkeel_core::{Member, Name, NodeId, NodeKey, ShardConfig};
 
 use crate::backup::under;
 use crate::drive_groups::group_in;
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::decode;
+use crate::keys::{decode, encode};
 use crate::{Catalog, Result};
 
 /// On fewer hosts a shard may go on without a backup. Only an operator can make a cluster that small.
 const MIN_HOSTS: usize = 3;
-/// Each takes two deletions and a read, of the 128 operations that etcd allows.
-const EXPIRED_PER_TXN: usize = 32;
+/// Each takes two deletions, a write and a read, of the 128 operations that etcd allows.
+const EXPIRED_PER_TXN: usize = 24;
 
 impl Catalog {
     /// Removes some of the `silent` processes that no shard, drive group or saved copy depends on, and returns those.
@@ -35,10 +35,17 @@ impl Catalog {
         // Another's removal of a member shows too, by the signature that it leaves in the map.
         let unchanged = prefixes.map(|it| Compare::none_after(it, reply.revision));
         let removals = due.iter().flat_map(|it| self.removal(it.id.key));
+        let removals = removals.chain(due.iter().map(|it| Op::put(keys.expired(it.id.key), encode(it))));
         let remove = Txn::when(unchanged.into_iter().chain(self.is_still_member()), removals, []);
         let checks = due.iter().map(|it| Op::get(keys.member(it.id.key)));
         let left = self.transact([remove.into()].into_iter().chain(checks).collect()).await?.records;
         Ok(due.into_iter().filter(|it| left.iter().all(|left| left.key != keys.member(it.id.key))).collect())
+    }
+
+    /// The nodes that an expiry or a restore has removed, and that nobody has forgotten. They may still have blocks.
+    pub async fn departed(&self) -> Result<BTreeSet<Name>> {
+        let reads = [self.keys.all_expired(), self.keys.all_absent()].map(Op::get_prefix);
+        self.transact(reads.into()).await?.records.iter().map(|it| Ok(decode::<Member>(it)?.name)).collect()
     }
 
     /// The nodes that `records` name, in whichever life: a later one may have that one's checkpoints and files.
@@ -72,7 +79,7 @@ fn expirable(members: Vec<Member>, silent: &BTreeSet<NodeId>, keepers: &BTreeSet
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{Incarnation, Name};
+    use tensorkeel_core::Incarnation;
 
     use super::*;
 

@@ -8,12 +8,14 @@
 //! | `map/s/<first slot>` | a shard's configuration | yes |
 //! | `map/g/<stripe>` | a group of drives | yes |
 //! | `map/r/all` | the operators' rules | yes |
+//! | `map/t/<page>` | the rules of some tenants, once there are many | yes |
 //! | `map/w/all` | the writer that last wrote under `map` | yes |
 //! | `history/latest` | the writer that last wrote anything | no |
 //! | `history/<writer>` | a writer's signature, which is this record's revision | no |
 //! | `history/pruned` | the revision up to which signatures may have been deleted | no |
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
 //! | `absent/<node key>` | a member from before a restore, until it joins or is forgotten | no |
+//! | `expired/<node key>` | a member that has expired, until it joins or is forgotten | no |
 //! | `former/<node key>` | nothing. That node is not listed as absent again before the next restore | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
 //! | `usage/<tenant>` | its byte-hours, which a restore leaves alone | no |
@@ -51,6 +53,7 @@ pub(crate) enum MapKey {
     Shard,
     DriveGroup(Stripe),
     Rules,
+    TenantPage(u8),
     Writer,
 }
 
@@ -103,6 +106,14 @@ impl Keys {
         self.key(format_args!("absent/{:016x}", node.0))
     }
 
+    pub(crate) fn all_expired(&self) -> Bytes {
+        self.key(format_args!("expired/"))
+    }
+
+    pub(crate) fn expired(&self, node: NodeKey) -> Bytes {
+        self.key(format_args!("expired/{:016x}", node.0))
+    }
+
     pub(crate) fn all_former(&self) -> Bytes {
         self.key(format_args!("former/"))
     }
@@ -129,6 +140,14 @@ impl Keys {
 
     pub(crate) fn rules(&self) -> Bytes {
         self.key(format_args!("map/r/all"))
+    }
+
+    pub(crate) fn tenant_pages(&self) -> Bytes {
+        self.key(format_args!("map/t/"))
+    }
+
+    pub(crate) fn tenant_page(&self, page: u8) -> Bytes {
+        self.key(format_args!("map/t/{page:02x}"))
     }
 
     /// With an empty name, it is the prefix of all.
@@ -235,6 +254,7 @@ impl Keys {
                 Some(MapKey::DriveGroup(Stripe(u32::from_str_radix(stripe, 16).ok()?.try_into().ok()?)))
             }
             ("r", _) => Some(MapKey::Rules),
+            ("t", page) => u8::from_str_radix(page, 16).ok().map(MapKey::TenantPage),
             ("w", _) => Some(MapKey::Writer),
             _ => None,
         }

@@ -179,12 +179,15 @@ impl Catalog {
         Ok(self.change_member(&dead.name, change).await?.is_none())
     }
 
-    /// Gives up on a node that is [absent](crate::Census::absent). Returns whether it was.
+    /// Gives up on a node that is [absent](crate::Census::absent) or has expired. Returns whether it was either.
     pub async fn forget_absent(&self, name: &Name) -> Result<bool> {
-        let key = self.keys.absent(NodeKey::of(name));
-        let Some(record) = self.get(key.clone()).await? else { return Ok(false) };
-        let unchanged = Compare::modified_at(key.clone(), record.mod_revision);
-        self.transact(vec![Txn::when([unchanged], [Op::delete(key)], []).into()]).await.map(|_| true)
+        let reads = [self.keys.absent(NodeKey::of(name)), self.keys.expired(NodeKey::of(name))].map(Op::get);
+        let records = self.transact(reads.into()).await?.records;
+        for KeyValue { key, mod_revision, .. } in &records {
+            let unchanged = Compare::modified_at(key.clone(), *mod_revision);
+            self.transact(vec![Txn::when([unchanged], [Op::delete(key.clone())], []).into()]).await?;
+        }
+        Ok(!records.is_empty())
     }
 
     /// Marks a member as being emptied, or no longer, unless its record has been written since the revision `as_of`.
@@ -323,7 +326,11 @@ impl Catalog {
             let after = change(member_in(record, name)?.as_ref(), reply.revision.unsigned_abs());
             let writes = match &after {
                 Some(member) => {
-                    vec![Op::put(key.clone(), encode(member)), Op::delete(self.keys.absent(member.id.key))]
+                    vec![
+                        Op::put(key.clone(), encode(member)),
+                        Op::delete(self.keys.absent(member.id.key)),
+                        Op::delete(self.keys.expired(member.id.key)),
+                    ]
                 }
                 None => self.removal(NodeKey::of(name)).into(),
             };

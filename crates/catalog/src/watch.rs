@@ -14,6 +14,7 @@ use crate::etcd::kv::{KeyValue, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::history::{NOTE_TIMEOUT, Signature};
 use crate::keys::{MapKey, decode, unreadable};
+use crate::rules::StoredRules;
 use crate::{Catalog, CatalogError, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -88,6 +89,7 @@ struct Follower {
     members: BTreeSet<NodeKey>,
     /// The same for groups.
     stripes: BTreeSet<Stripe>,
+    rules: StoredRules,
     changes: Option<Changes>,
     /// The shards' records that are being held back, and until when.
     held: Option<(Instant, BTreeMap<ShardId, ShardConfig>)>,
@@ -97,8 +99,8 @@ struct Follower {
 
 impl Follower {
     fn new(catalog: Catalog, awaited_members: u32) -> Self {
-        let (has_listed, seen, members, stripes, changes, held, signature) = Default::default();
-        Self { catalog, has_listed, awaited_members, seen, members, stripes, changes, held, signature }
+        let (has_listed, seen, members, stripes, rules, changes, held, signature) = Default::default();
+        Self { catalog, has_listed, awaited_members, seen, members, stripes, rules, changes, held, signature }
     }
 
     fn into_stream(self) -> impl Stream<Item = Update> + Send + Unpin + use<> {
@@ -258,8 +260,12 @@ impl Follower {
                 }
             }
         }
-        let mut update =
-            Update { shards: batch.shards.into_values().collect(), rules: batch.rules, ..Update::default() };
+        self.rules.pages.append(&mut batch.tenant_pages);
+        let rules = batch.rules.map(|record| {
+            self.rules.record = record;
+            self.rules.whole()
+        });
+        let mut update = Update { shards: batch.shards.into_values().collect(), rules, ..Update::default() };
         for (stripe, group) in &batch.drive_groups {
             match group.holders.is_empty() {
                 true => self.stripes.remove(stripe),
@@ -286,6 +292,7 @@ struct Batch {
     shards: BTreeMap<ShardId, ShardConfig>,
     drive_groups: BTreeMap<Stripe, DriveGroup>,
     rules: Option<Rules>,
+    tenant_pages: BTreeMap<u8, Rules>,
     signature: Option<Signature>,
 }
 
@@ -304,6 +311,7 @@ impl Batch {
             }
             (Some(MapKey::DriveGroup(stripe)), _) => _ = self.drive_groups.insert(stripe, group_in(record)?),
             (Some(MapKey::Rules), _) => self.rules = Some(decode(record)?),
+            (Some(MapKey::TenantPage(page)), _) => _ = self.tenant_pages.insert(page, decode(record)?),
             (Some(MapKey::Writer), _) => self.signature = Some(Signature::of(record)?),
             (None, _) => return Err(unreadable(record, Unreadable::LaterField)),
         }

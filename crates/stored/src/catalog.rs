@@ -299,6 +299,9 @@ pub struct BackupTail {
     /// Who signed that write.
     #[prost(fixed32, optional, tag = "5")]
     pub writer: Option<u32>,
+    /// The whole records of the members that have expired.
+    #[prost(bytes, repeated, tag = "6")]
+    pub expired: Vec<Vec<u8>>,
 }
 
 /// The bytes of a record.

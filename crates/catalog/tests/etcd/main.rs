@@ -5,6 +5,7 @@ mod doubts;
 mod outages;
 mod records;
 mod regressions;
+mod tenants;
 mod turnover;
 
 use std::io::{Read, Write};

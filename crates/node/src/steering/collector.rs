@@ -230,7 +230,7 @@ impl Collector {
         let (state, time) =
             self.directory.machine().owned_at(now, shard.0).map(|(it, time)| (it.clone(), time))?;
         let collector = self.of_shard(shard.0)?;
-        collector.borrow_mut().set_retentions(&self.rules.current().tenants);
+        self.rules.with(|rules| collector.borrow_mut().set_retentions(&rules.tenants));
         let mut pass = collector.borrow_mut().begin_pass(now, (&state, time), pause, silent);
         collector.borrow_mut().note_departures(&pass, &state, self.directory.machine().topology());
         walk(state.sessions(), |(id, record)| {

@@ -58,6 +58,11 @@ impl Rulebook {
         self.rules.borrow().clone().unwrap_or_default()
     }
 
+    /// Looks at them without a copy.
+    pub(crate) fn with<T>(&self, look: impl FnOnce(&Rules) -> T) -> T {
+        look(self.rules.borrow().as_ref().unwrap_or(&Rules::default()))
+    }
+
     pub(crate) fn of_tenant(&self, tenant: &Tenant) -> TenantRules {
         self.rules.borrow().as_ref().and_then(|rules| rules.tenants.get(tenant).copied()).unwrap_or_default()
     }

@@ -237,3 +237,23 @@ fn racks_that_restart_one_after_the_other_lose_no_block() {
         until_it_loads(&sim, 1, "1").await
     });
 }
+
+#[test]
+fn an_erasure_names_an_expired_host_until_that_returns_or_is_forgotten() {
+    story(async || {
+        let sim = start(Shape::with_drives(6)).await;
+        let names = [4, 5].map(|host| sim.client(host).node());
+        for host in [4, 5] {
+            sim.lose_power(host);
+            until_expired(&sim, host).await?;
+        }
+
+        assert_eq!(sim.client(0).erase_tenant("acme").await?.unreachable, names);
+
+        sim.restart(4);
+        sim.ready().await?;
+        assert!(sim.catalog().forget_absent(&names[1]).await?);
+        assert_eq!(sim.client(0).erase_tenant("acme").await?.unreachable, []);
+        Ok(())
+    });
+}

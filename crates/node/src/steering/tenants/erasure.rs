@@ -74,12 +74,13 @@ impl Tenants {
         })
     }
 
-    /// Returns the members that do not answer.
+    /// Returns the members that do not answer, and the former ones, which cannot be asked.
     async fn tell_all(&self, question: Question, deadline: Instant) -> Result<BTreeSet<Name>> {
         let mut silent = BTreeSet::new();
         for (name, answer) in self.ask_all(question, deadline).await {
             silent.extend(answer.transpose()?.is_none().then_some(name));
         }
+        silent.extend(self.catalog.departed().await.map_err(|it| Error::Unavailable(it.to_string()))?);
         Ok(silent)
     }
 
