@@ -4,12 +4,12 @@
 
 **Found by.** An independent tester (a model).
 
-**Cause.** The controller took the drain of every tainted member for its own.
+**Cause.** Nothing recorded who had drained a host.
 
-**Fix.** In part: it claims only a drain that it begins.
+**Fix.** A member's record says that it drains only for a taint. An operator's drain clears that mark, and the controller undoes no drain without it.
 
-**Test.** `a_passing_taint_does_not_undo_an_earlier_drain`.
+**Test.** `test_an_operators_drain_outlasts_a_taint`.
 
-**Cost.** If the controller restarts during a taint, its drain must be undone by hand.
+**Cost.** The controller drains through etcd, and not through its node. A drain that an earlier release has made counts as an operator's.
 
-**Limits.** Nothing records who drained a host, so an operator's drain during a taint is still undone. That is a known issue.
+**Wrong guesses.** That the controller could remember its own drains. That missed a drain during a taint, and [broke restarts](restarted-controller-leaves-a-host-drained.md).

@@ -1,11 +1,15 @@
-# A restarted controller leaves a host drained
+# A restarted controller left a host drained
 
 **How it showed.** The controller restarted during a passing taint, and the host stayed drained.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** Since 6212f1e1 `must_mark` undoes only its own drains, which it knows only in memory.
+**Cause.** Since 6212f1e1 it undid only its own drains, which it knew only in memory.
 
-**Fix.** None yet, and none was tried. The member's record should say who has drained it.
+**Fix.** [The member's record has a mark](controller-undoes-an-operators-drain.md).
 
-**Test.** `known_issues/restarted-controller-leaves-a-host-drained.py`, which is expected to fail.
+**Test.** `test_a_controller_undoes_the_drain_of_its_predecessor`.
+
+**Cost.** None of its own.
+
+**Wrong guesses.** None.

@@ -67,7 +67,9 @@ impl Catalog {
 fn expirable(members: Vec<Member>, silent: &BTreeSet<NodeId>, keepers: &BTreeSet<NodeKey>) -> Vec<Member> {
     // An operator's drain must outlast the repair of the host, however long that takes.
     let is_due = |it: &Member| {
-        silent.contains(&it.id) && !keepers.contains(&it.id.key) && (!it.draining || it.stopping)
+        silent.contains(&it.id)
+            && !keepers.contains(&it.id.key)
+            && (!it.draining || it.stopping || it.tainted)
     };
     let (mut due, staying): (Vec<_>, Vec<_>) = members.into_iter().partition(is_due);
     let mut hosts =
@@ -99,5 +101,13 @@ mod tests {
         };
 
         assert_eq!([expired(3, 0), expired(3, 3), expired(1, 0)], ["dfg", "fg", "dfg"]);
+    }
+
+    #[test]
+    fn a_machine_that_only_a_taint_has_drained_expires() {
+        let member = Member::new(Name::new("a").unwrap(), Incarnation(1), String::new());
+        let gone = Member { draining: true, tainted: true, transient: true, ..member };
+
+        assert_eq!(expirable(vec![gone.clone()], &[gone.id].into(), &BTreeSet::new()), [gone]);
     }
 }

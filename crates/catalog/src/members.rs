@@ -134,6 +134,7 @@ impl Catalog {
                 host: applicant.host.clone(),
                 address: applicant.address.clone(),
                 draining: previous.is_some_and(|member| member.draining && !member.stopping),
+                tainted: previous.is_some_and(|member| member.tainted),
                 stopping: false,
                 ending: false,
                 rack: applicant.rack.clone(),
@@ -202,8 +203,7 @@ impl Catalog {
         if record.mod_revision > as_of {
             return Ok(Marked::WrittenAt(record.mod_revision));
         }
-        let wanted =
-            encode(&Member { draining, stopping: false, ending: member.has_announced_stop(), ..member });
+        let wanted = encode(&marked(member, draining));
         let unchanged = Compare::modified_at(key.clone(), record.mod_revision);
         let write = Txn::when([unchanged], [Op::put(key.clone(), wanted.clone())], []);
         match self.transact(vec![write.into(), Op::get(key)]).await?.records.pop() {
@@ -211,6 +211,18 @@ impl Catalog {
             Some(after) if after.value != wanted => Ok(Marked::WrittenAt(after.mod_revision)),
             Some(_) => self.await_note_of_change().await.map(|()| Marked::Done),
         }
+    }
+
+    /// Drains the process of `member` while its machine is `tainted`. An operator's drain stays as it is.
+    ///
+    /// Returns whether there was anything to do.
+    pub async fn follow_taint(&self, member: &Member, tainted: bool) -> Result<bool> {
+        let is_due = |now: &Member| if tainted { !now.draining || now.stopping } else { now.tainted };
+        if !self.member(&member.name).await?.as_ref().is_some_and(is_due) {
+            return Ok(false);
+        }
+        let change = |now| if is_due(&now) { Member { tainted, ..marked(now, tainted) } } else { now };
+        self.change_life(member, change).await.map(|()| true)
     }
 
     /// Marks the process `me` as about to end, and perhaps as `draining` until then, unless it is draining anyway.
@@ -354,6 +366,10 @@ fn member_in(record: Option<&KeyValue>, name: &Name) -> Result<Option<Member>> {
         ))),
         member => Ok(member),
     }
+}
+
+fn marked(member: Member, draining: bool) -> Member {
+    Member { draining, tainted: false, stopping: false, ending: member.has_announced_stop(), ..member }
 }
 
 #[cfg(test)]

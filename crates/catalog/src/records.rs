@@ -49,6 +49,7 @@ impl Record for Member {
             host,
             address,
             draining,
+            tainted,
             stopping,
             ending,
             rack,
@@ -77,6 +78,7 @@ impl Record for Member {
                 is_transient: *transient,
                 further_copies,
                 is_ending: *ending,
+                is_tainted: *tainted,
             },
         )
     }
@@ -90,6 +92,7 @@ impl Record for Member {
             draining: member.is_draining,
             stopping: member.is_stopping,
             ending: tail.is_ending,
+            tainted: tail.is_tainted,
             rack: valid(rack.as_deref().map(Name::new).transpose())?,
             protocols: protocols
                 .map(|(oldest, newest)| Protocols { oldest: Protocol(oldest), newest: Protocol(newest) }),

@@ -20,6 +20,9 @@ pub struct Member {
     pub address: String,
     /// The node is being emptied, and is given nothing new.
     pub draining: bool,
+    /// It is `draining` only for a taint of its machine, and no operator has asked for that.
+    #[serde(skip)]
+    pub tainted: bool,
     /// Its process is about to end, and drains only for that, if at all. It keeps its disk, and its next life does not drain.
     pub stopping: bool,
     /// Its process has announced its end, but is not `stopping`, since an operator has said whether it drains.
@@ -54,6 +57,7 @@ impl Member {
             name,
             address,
             draining: false,
+            tainted: false,
             stopping: false,
             ending: false,
             rack: None,

@@ -168,6 +168,9 @@ pub struct MemberTail {
     /// Its process has announced its end, which leaves an operator's drain as it is.
     #[prost(bool, tag = "10")]
     pub is_ending: bool,
+    /// It drains only for a taint of its machine.
+    #[prost(bool, tag = "11")]
+    pub is_tainted: bool,
 }
 
 /// The nodes that keep a stripe. Its record has no head.

@@ -3,13 +3,12 @@
 //! Forgetting is proof of death, and a Node that is deleted or unreachable may still run. Only the taint
 //! `out-of-service` says that somebody has made sure that the machine is off.
 
-use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use tensorkeel_core::{Member, Name};
+use tensorkeel_core::Member;
 use tracing::{info, warn};
 
 use super::api::Api;
@@ -69,12 +68,7 @@ pub(super) async fn rack(api: &Api, name: &str, labels: &[String]) -> anyhow::Re
     Ok(labels.iter().find_map(|label| node.metadata.labels.get(label).cloned()))
 }
 
-/// It undoes only the drains that it began itself, whose members are in `tainted`.
-pub(super) async fn reconcile(
-    args: &Args,
-    api: &Api,
-    tainted: &RefCell<HashSet<Name>>,
-) -> anyhow::Result<()> {
+pub(super) async fn reconcile(args: &Args, api: &Api) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
     let members = client.map().await?.members;
     let nodes: Vec<Node> = api.list(NODES, &[]).await?;
@@ -96,12 +90,8 @@ pub(super) async fn reconcile(
             node.metadata.deletion_timestamp.is_some() || args.drain_taints.iter().any(|it| node.has(it));
         // One that only stops drains too, but not in its next life.
         let is_drained = member.draining && !member.stopping;
-        if must_mark(&mut tainted.borrow_mut(), &member.name, draining, is_drained) {
-            client.set_draining(member.name.as_str(), draining).await?;
+        if draining != is_drained && args.catalog.connect()?.follow_taint(member, draining).await? {
             info!(member = %member.name, draining, "followed its machine's taints");
-        }
-        if !draining {
-            tainted.borrow_mut().remove(&member.name);
         }
         anyhow::Ok(())
     };
@@ -111,25 +101,4 @@ pub(super) async fn reconcile(
         outcome.unwrap_or_else(|error| warn!(member = %member.name, "{error:#}"));
     }
     Ok(())
-}
-
-/// A drain is noted as its `own` before it is asked for, since a call that fails may still take effect.
-fn must_mark(own: &mut HashSet<Name>, member: &Name, draining: bool, is_drained: bool) -> bool {
-    own.extend((draining && !is_drained).then(|| member.clone()));
-    draining != is_drained && own.contains(member)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_passing_taint_does_not_undo_an_earlier_drain() {
-        for was_drained in [false, true] {
-            let (mut own, member) = (HashSet::new(), Name::new("host").unwrap());
-
-            assert_eq!(must_mark(&mut own, &member, true, was_drained), !was_drained);
-            assert_eq!(must_mark(&mut own, &member, false, true), !was_drained);
-        }
-    }
 }

@@ -45,10 +45,10 @@ enum Task {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let (api, tainted) = (api::Api::new(args.api)?, Default::default());
+    let api = api::Api::new(args.api)?;
     loop {
         let outcome = match &args.task {
-            Task::Machines(task) => machines::reconcile(task, &api, &tainted).await,
+            Task::Machines(task) => machines::reconcile(task, &api).await,
             Task::Rack { node, labels } => {
                 output.print(&machines::rack(&api, node, labels).await?.unwrap_or_default());
                 return Ok(());
