@@ -27,6 +27,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host without shards takes a burst of changes together, since each batch costs it a pass over the shards.
 const WARD_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
 const MAX_WARD_PAUSE: Duration = Duration::from_secs(1);
+/// The node's own, in a data directory that may hold others' too.
+const PRIVATE_FILES: [&str; 6] =
+    ["lock", "watermark", "watermark.note", "declared.json", "members.json", "open-uploads.json"];
 
 /// Locks the data directory. A new incarnation is taken as proof that the old one is dead, so the two must
 /// never run at once, even if the old one is only paused.
@@ -42,11 +45,12 @@ pub(crate) fn lock(data_dir: &Path) -> Result<File, NodeError> {
             _ => Err(error),
         })
     };
-    let file = std::fs::create_dir_all(data_dir)
-        .and_then(|()| open())
-        .inspect(|file| drop(file.set_permissions(Permissions::from_mode(0o600))))
-        .map_err(failed)?;
+    let file = std::fs::create_dir_all(data_dir).and_then(|()| open()).map_err(failed)?;
     file.try_lock().map_err(|_| NodeError::AlreadyRunning(data_dir.to_owned()))?;
+    for name in PRIVATE_FILES {
+        // A mode that is given with `create` leaves a file that exists as it is.
+        drop(std::fs::set_permissions(data_dir.join(name), Permissions::from_mode(0o600)));
+    }
     Ok(file)
 }
 

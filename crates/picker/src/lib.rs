@@ -6,6 +6,7 @@
 //!
 //! `pool` decides, for `picker`. `homes` follows the layer, `engines` asks the engines, and `exchange` speaks with Envoy.
 
+mod caller;
 mod conversations;
 mod engines;
 mod exchange;

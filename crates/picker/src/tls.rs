@@ -1,4 +1,4 @@
-//! Mutual TLS for the picker's callers. Each connection is judged by the files as they are when it begins.
+//! Mutual TLS for the picker's callers. Each handshake goes by the files as they are when it begins.
 
 use std::error::Error;
 use std::future::ready;
@@ -13,7 +13,8 @@ use rustls::{RootCertStore, ServerConfig};
 use tensorkeel_trust::{Credentials, ShortChains};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
+
+use crate::caller::Caller;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 512;
@@ -35,7 +36,7 @@ impl Tls {
     pub(crate) fn admit<S: AsyncRead + AsyncWrite + Unpin>(
         self,
         connections: impl Stream<Item = io::Result<S>>,
-    ) -> impl Stream<Item = io::Result<TlsStream<S>>> {
+    ) -> impl Stream<Item = io::Result<Caller<S>>> {
         connections.map(move |it| self.clone().greet(it)).buffer_unordered(MAX_HANDSHAKES).filter_map(|it| {
             ready(it.inspect_err(|error| tracing::debug!(%error, "refused a caller")).ok().map(Ok))
         })
@@ -44,15 +45,12 @@ impl Tls {
     async fn greet<S: AsyncRead + AsyncWrite + Unpin>(
         self,
         stream: io::Result<S>,
-    ) -> Result<TlsStream<S>, Failure> {
+    ) -> Result<Caller<S>, Failure> {
         let stream = stream?;
         let (credentials, acceptor) =
             self.load().inspect_err(|error| tracing::warn!(%error, "cannot take callers"))?;
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-        match stream.get_ref().1.peer_certificates() {
-            Some(chain) if !credentials.revokes(chain) => Ok(stream),
-            _ => Err("its certificate has been revoked".into()),
-        }
+        Ok(Caller::new(stream, credentials, self.0)?)
     }
 
     #[allow(deprecated, reason = "ring is the only provider")]
@@ -73,6 +71,7 @@ impl Tls {
 #[cfg(test)]
 mod tests {
     use tensorkeel_trust::{Authority, CERTIFICATE_FILE, MEMBER_NAME, Role};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
 
@@ -109,6 +108,37 @@ mod tests {
             let (admitted, _) =
                 tokio::join!(tls.clone().admit(futures::stream::iter([Ok(far)])).count(), call);
             assert_eq!(admitted, expected);
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    #[allow(deprecated, reason = "ring is the only provider")]
+    async fn an_open_connection_ends_once_its_caller_is_revoked() -> Result<(), Failure> {
+        let ours = tempfile::tempdir()?;
+        let authority = Authority::open(ours.path())?;
+        let [picker, gateway] = ["picker", "gateway"].map(|name| ours.path().join(name));
+        authority.issue(Role::Node, Duration::from_secs(3600), &picker)?;
+        authority.issue(Role::Operator, Duration::from_secs(3600), &gateway)?;
+        let (caller, mut roots) = (Credentials::load(&gateway)?, RootCertStore::empty());
+        roots.add_parsable_certificates(caller.authorities());
+        let config = rustls::ClientConfig::builder()
+            .with_root_certificates(roots)
+            .with_client_auth_cert(caller.chain(), caller.key())?;
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let call = tokio_rustls::TlsConnector::from(Arc::new(config)).connect(MEMBER_NAME.try_into()?, near);
+        let (far, near) = tokio::join!(Tls::new(picker.clone())?.greet(Ok(far)), call);
+        let (mut far, mut near) = (far?, near?);
+
+        for expected in [Some(7), None] {
+            tokio::time::sleep(Duration::from_millis(1100)).await;
+            near.write_u8(7).await?;
+            near.flush().await?;
+            assert_eq!(far.read_u8().await.ok(), expected);
+            if expected.is_some() {
+                authority.revoke(&gateway.join(CERTIFICATE_FILE))?;
+                authority.give_revocations(&picker)?;
+            }
         }
         Ok(())
     }
