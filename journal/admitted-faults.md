@@ -187,7 +187,7 @@ Each is described as it was then, and some rows overlap.
 | prune-deletes-served-weights | A prune deletes a version that engines still serve from copied weights, or that is open only on a silent node | fixed | [Journal](bugs/prune-deletes-copied-weights.md) |
 | tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | open | `tenants-escape-namespace-quota` |
 | tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | not yet tried |  |
-| tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | open | `tenants-share-forgets-its-demand` |
+| tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | fixed | [Later turns are cached](bugs/tenants-share-forgets-its-demand.md). The first is still refused, as the manual says |
 | sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | not yet tried |  |
 | kv-events-store-prompts | Turning on vLLM's KV events stores prompts' tokens where any user of a node can read them, and shared ones outlast a free | not yet tried |  |
 | data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | no bug | By reading: Only the cache's records are promised encryption, once a key is given. docs/security.md and docs/tenants.md say so |

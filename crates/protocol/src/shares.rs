@@ -15,7 +15,49 @@ pub fn share(quota: u64, wanted: u64, total: u128, parts: u64) -> u64 {
     }
 }
 
-/// What a node keeps of what it has `held`, whatever others want. Only what they have taken makes it evict.
-pub fn kept(quota: u64, held: u64, total: u128) -> u64 {
-    share(quota, held, total, 1).min(held)
+/// Bytes of one tenant in memory, on one node or on all together.
+#[derive(Debug, Clone, Copy)]
+pub struct Usage {
+    /// See [`wanted`].
+    pub wanted: u128,
+    /// What is there.
+    pub held: u128,
+}
+
+/// A node's share of memory, if its calls have needed up to `peak` of late.
+///
+/// What others merely want costs it nothing: only what they have taken makes it evict.
+/// Its past needs, with room for a turn that has grown since, claim only what nobody holds.
+pub fn of_memory(quota: u64, own: Usage, all: Usage, peak: u64, nodes: u64) -> u64 {
+    let by_demand = share(quota, own.wanted as u64, all.wanted, nodes);
+    let by_holding = (u128::from(quota) * own.held).checked_div(all.held).unwrap_or(0) as u64;
+    let unheld = u128::from(quota).saturating_sub(all.held - own.held) as u64;
+    by_demand.max(by_holding).max(unheld.min(peak.saturating_mul(2)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_every_small_cluster_what_fits_the_quota_fits_the_share() {
+        const QUOTA: u64 = 12;
+        for case in 0..1 << 16 {
+            let [held, needed, others, others_need] = [0, 4, 8, 12].map(|shift| case >> shift & 15);
+            let usage = |held: u64, needed| Usage {
+                wanted: wanted(held, needed, QUOTA / 2).into(),
+                held: held.into(),
+            };
+            let (own, other) = (usage(held, needed), usage(others, others_need));
+            let all = Usage { wanted: own.wanted + other.wanted, held: own.held + other.held };
+
+            let share = of_memory(QUOTA, own, all, needed, 2);
+
+            assert!(share <= QUOTA, "{case:x}");
+            assert!([held, needed].iter().all(|it| it + others > QUOTA || share >= *it), "{case:x}");
+            if needed + others_need == 0 && held + others >= QUOTA {
+                assert!(share + of_memory(QUOTA, other, all, 0, 2) <= QUOTA, "{case:x}");
+            }
+        }
+    }
 }

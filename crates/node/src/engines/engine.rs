@@ -54,7 +54,7 @@ pub struct Engine {
 #[derive(Default)]
 pub(super) struct Grants {
     pins: HashMap<PinId, Pin>,
-    drafts: HashMap<DraftId, (Draft, Charge)>,
+    drafts: HashMap<DraftId, (Draft, (Charge, Option<Allowance>))>,
     /// Those of large puts. Each lasts from its draft's reservation to the end of the call that uses it.
     tickets: HashMap<DraftId, Ticket>,
     shares: HashMap<DraftId, Share>,
@@ -412,18 +412,21 @@ impl Engine {
             None => Box::pin(self.memory.admit_put(bytes, deadline)).await.map_err(refusal)?,
             Some(_) => None,
         };
-        if let Some(namespace) = namespace {
-            self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
-        }
+        let allowance = match namespace {
+            Some(namespace) => {
+                Some(self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?)
+            }
+            None => None,
+        };
         let draft = self.new_draft(lens, session, deadline).await.map_err(refusal)?;
         ticket.iter().for_each(Ticket::fetched);
-        Ok(Reservation { draft, charge, ticket })
+        Ok(Reservation { draft, charge, allowance, ticket })
     }
 
     /// Makes `reservation` a draft of this engine.
-    pub(crate) fn grant(&self, Reservation { draft, charge, ticket }: Reservation) -> DraftId {
+    pub(crate) fn grant(&self, Reservation { draft, charge, allowance, ticket }: Reservation) -> DraftId {
         let (id, mut grants) = (DraftId(self.next_id()), self.grants.borrow_mut());
-        grants.drafts.insert(id, (draft, charge));
+        grants.drafts.insert(id, (draft, (charge, allowance)));
         grants.tickets.extend(ticket.map(|ticket| (id, ticket)));
         id
     }
@@ -498,7 +501,10 @@ impl Engine {
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
                 // First, so that other namespaces lose nothing to a call that its quota refuses.
-                self.memory.allow(namespace, bytes.len() as u64, &Need::of_call(session, deadline)).await?;
+                let _allowance = self
+                    .memory
+                    .allow(namespace, bytes.len() as u64, &Need::of_call(session, deadline))
+                    .await?;
                 copy_in(self.new_draft(&lens, session, deadline).await?, namespace, blocks, bytes)?
             }
         };

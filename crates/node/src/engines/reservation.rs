@@ -9,12 +9,13 @@ use tensorkeel_memory::Draft;
 use tokio::sync::SetOnce;
 
 use super::account::Charge;
-use crate::store::{Ticket, compute_versions};
+use crate::store::{Allowance, Ticket, compute_versions};
 
 /// A draft, with all that it counts against.
 pub(crate) struct Reservation {
     pub(super) draft: Draft,
     pub(super) charge: Charge,
+    pub(super) allowance: Option<Allowance>,
     /// That of a large put.
     pub(super) ticket: Option<Ticket>,
 }

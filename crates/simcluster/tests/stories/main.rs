@@ -36,6 +36,7 @@ mod routing;
 mod saved;
 mod scale;
 mod seats;
+mod shares;
 mod simulator;
 mod slow_drives;
 mod slow_sources;

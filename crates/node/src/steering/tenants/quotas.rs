@@ -1,7 +1,7 @@
 //! Turns tenants' quotas for the cluster into this node's quotas for their namespaces.
 //!
 //! A node tells the first shard's owner what it wants, and learns what all want together. That owner keeps only the last
-//! reports, so its successor needs nothing from it. A node that holds nothing of a tenant with a quota sends nothing.
+//! reports, so its successor needs nothing from it. A node that holds and needs nothing of a tenant with a quota sends nothing.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::{NodeKey, Slot, Tenant};
-use tensorkeel_protocol::shares::{kept, share, wanted};
+use tensorkeel_protocol::shares::{Usage, of_memory, share, wanted};
 use tensorkeel_transport::{Channel, Links};
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +18,8 @@ use crate::peer_calls::Calls;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_LIFETIME: Duration = INTERVAL.saturating_mul(4);
+/// Longer than the pause between two turns.
+const PEAK_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// The bytes that are wanted in memory, held on the drives, and held in memory.
 type Wants = BTreeMap<Tenant, [u128; 3]>;
@@ -55,47 +57,53 @@ impl Tenants {
         calls
             .serve(move |(node, wants), _| std::future::ready(Ok(reports.borrow_mut().replace(node, wants))));
         let (mut news, mut answered) = (self.rules.subscribe(), (Wants::new(), Wants::new()));
+        let mut peaks = BTreeMap::<Tenant, (u64, Instant)>::new();
         loop {
             let all = self.rules.current().tenants.into_iter();
             let all = all.map(|(tenant, it)| (tenant, [it.memory_quota_bytes, it.disk_quota_bytes]));
             let quotas = Vec::from_iter(all.filter(|(_, quotas)| *quotas != [None; 2]));
             let nodes = self.directory.machine().topology().members().count().max(1) as u64;
             let (held, mut wants) = (self.held(), Wants::new());
+            peaks.retain(|_, (_, since)| since.elapsed() < PEAK_LIFETIME);
             for (tenant, [quota, _]) in &quotas {
                 let (resident, disk) = held.get(tenant).map_or((0, 0), |it| (it.memory_bytes, it.disk_bytes));
-                let memory = wanted(
-                    resident,
-                    self.store.memory().take_needed(tenant.root()),
-                    quota.unwrap_or(0) / nodes,
-                );
-                wants.extend(
-                    (memory > 0 || disk > 0)
-                        .then(|| (tenant.clone(), [memory.into(), disk.into(), resident.into()])),
-                );
+                let needed = self.store.memory().take_needed(tenant.root());
+                if needed >= peaks.get(tenant).map_or(1, |it| it.0) {
+                    peaks.insert(tenant.clone(), (needed, Instant::now()));
+                }
+                let memory = wanted(resident, needed, quota.unwrap_or(0) / nodes);
+                if memory > 0 || disk > 0 || peaks.contains_key(tenant) {
+                    wants.insert(tenant.clone(), [memory.into(), disk.into(), resident.into()]);
+                }
             }
             let owner = self.directory.machine().topology().shard_at(Slot(0)).map(|it| it.owner);
-            if wants.is_empty() {
-                answered = Default::default();
-            } else if let Some(owner) = owner
+            // An empty report takes the last one back.
+            if !(wants.is_empty() && answered.0.is_empty())
+                && let Some(owner) = owner
                 && let Some(Ok(totals)) =
                     calls.call(owner, (me, wants.clone()), Instant::now() + INTERVAL).await
             {
                 answered = (wants, totals);
             }
-            // Drives fill slowly and evict for good, so each may take all that is left.
-            let shares = [(0, nodes), (1, 1)].map(|(tier, parts)| {
-                BTreeMap::from_iter(quotas.iter().filter_map(|(tenant, quotas)| {
-                    let [own, total] =
-                        [&answered.0, &answered.1].map(|it| it.get(tenant).copied().unwrap_or_default());
-                    let (quota, held) = (quotas[tier]?, 2 - tier);
-                    let kept = kept(quota, own[held] as u64, total[held]);
-                    Some((
-                        tenant.root().clone(),
-                        share(quota, own[tier] as u64, total[tier], parts).max(kept),
-                    ))
-                }))
-            });
-            self.rules.set_shares(shares);
+            let [mut memory, mut disk, mut wholes] = [const { BTreeMap::new() }; 3];
+            for (tenant, [of_all_memory, of_all_disks]) in &quotas {
+                let (root, answer) = (tenant.root(), answered.0.get(tenant).zip(answered.1.get(tenant)));
+                if let Some(quota) = *of_all_memory {
+                    let usage = |&[wanted, _, held]: &[u128; 3]| Usage { wanted, held };
+                    let peak = peaks.get(tenant).map_or(0, |it| it.0);
+                    let bytes = match answer {
+                        Some((own, all)) => of_memory(quota, usage(own), usage(all), peak, nodes),
+                        None => self.store.memory().arena().bytes_in(root).clamp(quota / nodes, quota),
+                    };
+                    memory.insert(root.clone(), bytes);
+                    wholes.insert(root.clone(), quota);
+                }
+                // Drives fill slowly and evict for good, so each may take all that is left.
+                let (own, all) = answer.map_or((0, 0), |(own, all)| (own[1] as u64, all[1]));
+                disk.extend(of_all_disks.map(|quota| (root.clone(), share(quota, own, all, 1))));
+            }
+            self.store.memory().set_whole_quotas(wholes);
+            self.rules.set_shares([memory, disk]);
             match quotas.is_empty() {
                 true => drop(news.changed().await),
                 false => drop(timeout(INTERVAL, news.changed()).await),

@@ -56,6 +56,8 @@ pub struct Memory {
     first_chains: RefCell<HashMap<ChunkId, Arc<SessionId>>>,
     keys: Rc<KeyIndex>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
+    /// The cluster's quotas, where those above are only this node's shares.
+    whole_quotas: RefCell<BTreeMap<Namespace, u64>>,
     /// The namespaces that an engine has just left.
     left: RefCell<BTreeSet<Namespace>>,
     is_serving_waiters: Cell<bool>,
@@ -141,6 +143,7 @@ impl Memory {
             first_chains: RefCell::default(),
             keys,
             quotas,
+            whole_quotas: RefCell::default(),
             left: RefCell::default(),
             is_serving_waiters,
             released,

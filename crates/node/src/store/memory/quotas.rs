@@ -74,6 +74,11 @@ impl Memory {
         }
     }
 
+    /// Replaces the sizes to which tenants' shares can grow.
+    pub(crate) fn set_whole_quotas(&self, quotas: BTreeMap<Namespace, u64>) {
+        self.whole_quotas.replace(quotas);
+    }
+
     /// Evicts from `namespace` until its quota allows `bytes` more, or evicts nothing and answers `Full`.
     pub async fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need<'_>) -> Result<Allowance> {
         let namespace = &namespace.quota_scope();
@@ -156,7 +161,10 @@ impl Memory {
         let quota = quotas.get_mut(namespace)?;
         // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
         let total = quota.allowed.load(SeqCst) + self.arena.bytes_in(namespace) + bytes;
-        quota.needed_bytes = quota.needed_bytes.max(if bytes > 0 { total } else { 0 });
+        // No share would help a call that is larger than the whole.
+        if self.whole_quotas.borrow().get(namespace).is_some_and(|whole| (1..=*whole).contains(&bytes)) {
+            quota.needed_bytes = quota.needed_bytes.max(total);
+        }
         let excess = Excess {
             namespace,
             bytes: total.saturating_sub(quota.bytes),
@@ -169,7 +177,9 @@ impl Memory {
     /// The most that `namespace` can have in memory, beside the weights that are in use.
     pub(crate) fn limit_bytes(&self, namespace: &Namespace) -> u64 {
         let capacity = self.arena.usage().capacity_bytes.saturating_sub(self.held_weight_bytes.get());
-        self.quotas.borrow().get(namespace).map_or(capacity, |quota| quota.bytes.min(capacity))
+        let scope = &namespace.quota_scope();
+        let whole = self.whole_quotas.borrow().get(scope).copied();
+        whole.or(self.quotas.borrow().get(scope).map(|it| it.bytes)).map_or(capacity, |it| it.min(capacity))
     }
 }
 

@@ -1,0 +1,13 @@
+# At a tenant's quota, calls that fit get `Full` for ever
+
+**How it showed.** A turn that rewound a large session did not truncate first, and a long resolve by keys gave no prefix.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** `Memory::limit_bytes` looked for the namespace's quota, and so never found a tenant's.
+
+**Fix.** It takes the tenant's whole quota, to which a share can grow.
+
+**Test.** `a_resolve_beyond_a_tenants_quota_gives_the_prefix_that_fits` in `crates/simcluster/tests/stories/shares.rs`.
+
+**Cost.** None.
