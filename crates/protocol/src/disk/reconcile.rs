@@ -110,11 +110,15 @@ impl Target {
         from.sort_by_key(|(node, _)| *node != self.me);
         let needed = from[0].1.needed();
         from.truncate(needed);
-        Step::Write {
-            from,
-            to,
-            is_repair: !is_recut || surplus == 0 && needed <= self.layout.data() && self.layout.has_parity(),
-        }
+        Step::Write { from, to, is_repair: !is_recut || surplus < self.parity_due(needed, found) }
+    }
+
+    /// The parity that a chunk of `needed` parts must once have had, up to that of the group.
+    fn parity_due(&self, needed: usize, found: &Locations) -> usize {
+        let mut narrowed = (2..=self.layout.fragments().len()).map(|hosts| self.layout.on_hosts(hosts));
+        let least = narrowed.find(|it| it.data() == needed).unwrap_or(self.layout).parity();
+        let seen = found.usable().map(|(_, it)| (it.index() + 1).saturating_sub(needed));
+        seen.fold(least, usize::max).min(self.layout.parity())
     }
 
     /// Whether nothing is amiss but the fragments of holders that are unable.

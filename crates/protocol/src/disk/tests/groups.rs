@@ -241,3 +241,24 @@ fn however_a_group_changes_a_chunk_stays_readable_and_ends_in_its_places() {
         assert_eq!(BTreeSet::from_iter(drives.0), places.collect(), "seed {seed}");
     }
 }
+
+#[test]
+fn cutting_anew_is_a_repair_if_a_loss_has_left_less_parity_than_the_group_has() {
+    let is_repair = |form: &str, lost: std::ops::Range<u64>, layout: &str| {
+        let fragments = |layout: &str| (0..).zip(layout.parse::<Layout>().unwrap().fragments());
+        let left = fragments(form).filter(|(at, _)| !lost.contains(at));
+        let found = Locations(left.map(|(at, fragment)| (node(at), fragment)).collect());
+        let nodes = Vec::from_iter(0..8);
+        nodes.iter().find_map(|me| match step(&target(*me, layout, &nodes), &found) {
+            Step::Write { is_repair, .. } => Some(is_repair),
+            _ => None,
+        })
+    };
+    assert_eq!(is_repair("6+2", 0..2, "3+1"), Some(true));
+    assert_eq!(is_repair("4+2", 5..6, "6+2"), Some(true));
+    assert_eq!(is_repair("3+2", 0..1, "6+2"), Some(true));
+    assert_eq!(is_repair("3+1", 3..4, "6+2"), Some(true));
+    assert_eq!(is_repair("6+2", 0..1, "3+1"), Some(false));
+    assert_eq!(is_repair("4+2", 0..0, "6+2"), Some(false));
+    assert_eq!(is_repair("3+1", 0..0, "6+2"), Some(false));
+}
