@@ -150,6 +150,21 @@ impl Shutdown {
             }
         }
         tracing::info!("the whole cluster is stopping");
+        _ = timeout(STOP_TIMEOUT, self.outlast_transient_members()).await;
+    }
+
+    /// They have only the others' drives for their last writes.
+    async fn outlast_transient_members(&self) {
+        let writers =
+            self.members(|it| it.transient && (it.stopping || self.stopping.borrow().contains(&it.id)));
+        let outlast = async |node| {
+            while self.exchange_with(node).await == Some(true) {
+                sleep(SIGNAL_GAP / 4).await;
+            }
+        };
+        if !writers.contains(&self.me) {
+            stream::iter(writers).for_each_concurrent(MAX_ASKED, outlast).await;
+        }
     }
 
     /// Runs `rest` of the stop, and meanwhile has other hosts keep this node's `last_copies`, unless all are stopping.
@@ -255,7 +270,7 @@ impl Shutdown {
         while fewest > 0 && Instant::now() < until.min(start + MAX_SIGNAL_SPREAD) {
             sleep(POLL).await;
             // This node counts too, or it might end before the others have its mark.
-            let unmarked = self.unmarked().len();
+            let unmarked = self.members(|it| !it.stopping && !it.draining).len();
             if unmarked < fewest {
                 (fewest, until) = (unmarked, Instant::now() + SIGNAL_GAP);
             }
@@ -309,7 +324,10 @@ impl Shutdown {
 
     /// The members whose records say nothing of leaving. Some may be dead. No cluster goes on with transient ones alone.
     fn unmarked(&self) -> Vec<NodeId> {
-        let stays = |member: &&Member| !member.stopping && member.may_keep_shards();
-        self.directory.machine().topology().members().filter(stays).map(|member| member.id).collect()
+        self.members(|it| !it.stopping && it.may_keep_shards())
+    }
+
+    fn members(&self, is_wanted: impl Fn(&Member) -> bool) -> Vec<NodeId> {
+        self.directory.machine().topology().members().filter(|it| is_wanted(it)).map(|it| it.id).collect()
     }
 }

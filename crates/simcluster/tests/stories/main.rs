@@ -9,6 +9,7 @@ mod congestion;
 mod cuts;
 mod deltas;
 mod drives;
+mod durability;
 mod emptied;
 mod fetches;
 mod gray;
