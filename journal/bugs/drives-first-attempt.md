@@ -1,6 +1,6 @@
 # A first attempt at fifteen bugs of the drives
 
-**Found by.** Independent testers (models). Each bug has its script in `known_issues`, and all are still open.
+**Found by.** Independent testers (models). Each bug that is still open has its script in `known_issues`.
 
 These changes were made together. Fourteen scripts then passed once each, but the changes were not kept.
 

@@ -202,7 +202,7 @@ async fn serve(
     }
     let turns = Turns {
         stale_reads: StaleReads::start(links.clone(), directory.clone(), store.clone(), sessions.clone()),
-        sessions,
+        sessions: sessions.clone(),
         moves,
         spares,
         prefixes: prefixes.clone(),
@@ -237,6 +237,7 @@ async fn serve(
             shutdown.while_others_stay(hand_over).await;
             is_directory_saved.set(checkpoints.save().await);
         };
+        sessions.repeat_writes_now();
         store.disks().close_after(leave).await;
     };
     tokio::select! {

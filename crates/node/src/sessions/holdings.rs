@@ -54,6 +54,8 @@ pub(crate) struct Holdings {
     pub(super) repeats: Repeats,
     /// The sessions with stripes that have become at home here and are being fetched.
     pub(super) gained: RefCell<HashSet<SessionId>>,
+    /// The sessions of which a write to the drives has failed, and is being repeated.
+    pub(super) unwritten: RefCell<std::collections::BTreeSet<SessionId>>,
     pub(super) unreported: Unreported,
 }
 
@@ -119,6 +121,7 @@ impl Holdings {
             attached,
             repeats: Repeats::default(),
             gained: RefCell::default(),
+            unwritten: RefCell::default(),
             unreported: Unreported::default(),
         }
     }

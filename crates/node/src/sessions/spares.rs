@@ -81,6 +81,7 @@ impl Spares {
         // A drive that has failed counts as good again until its next write, so only that tells.
         let spares = this.clone();
         this.sessions.holdings.store.disks().on_exposed(move |session, bytes| {
+            spares.sessions.repeat_writes(session);
             let is_home = spares.sessions.role(session) == Some(Role::Home);
             if is_home && spares.is_allowed() && !spares.is_always_enabled {
                 spares.offer(session, bytes);

@@ -4,11 +4,12 @@
 //! written if they do not turn up. So it need not know whether a former home has died.
 //! The end that a write budget withholds passes on in the same way, and is written once its session has grown past it.
 
+use std::collections::BTreeSet;
 use std::iter::repeat;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{ChunkRef, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, SessionId, Stamp, Stripe};
 use tensorkeel_protocol::copies::{Held, SessionCopy};
 use tensorkeel_protocol::disk::Reference;
 use tokio::task::spawn_local;
@@ -20,8 +21,49 @@ use crate::store::Cached;
 
 /// How often it looks whether the session's chunks have arrived.
 const ARRIVAL_POLL: Duration = Duration::from_millis(200);
+/// A failed write is repeated after this, and then ever later.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = FIRST_PAUSE.saturating_mul(4);
 
 impl Sessions {
+    /// A write for `session` may have failed. What the drives lack is offered again for as long as it is in memory.
+    pub(super) fn repeat_writes(self: &Rc<Self>, session: &SessionId) {
+        if !self.holdings.unwritten.borrow_mut().insert(session.clone()) {
+            return;
+        }
+        let (this, session, mut pause) = (self.clone(), session.clone(), FIRST_PAUSE);
+        spawn_local(async move {
+            loop {
+                sleep(pause).await;
+                let stripes = this.owed_stripes(&session);
+                if stripes.is_empty() {
+                    break;
+                }
+                if stripes.into_iter().any(|it| this.holdings.store.disks().takes_writes(it)) {
+                    this.backfill(&session);
+                }
+                pause = MAX_PAUSE.min(2 * pause);
+            }
+            this.holdings.unwritten.borrow_mut().remove(&session);
+        });
+    }
+
+    /// A stop cannot wait for those pauses.
+    pub(crate) fn repeat_writes_now(self: &Rc<Self>) {
+        self.holdings.unwritten.take().iter().for_each(|session| _ = self.backfill(session));
+    }
+
+    /// Those of the chunks of `session` that are in memory, and may not be on the drives.
+    fn owed_stripes(&self, session: &SessionId) -> BTreeSet<Stripe> {
+        let is_owed = |held: &&Held<Cached>| {
+            is_in_memory(held) && self.holdings.store.memory().is_unconfirmed(held.chunk.id)
+        };
+        let owed = self.holdings.with_copy(session, |copy| {
+            copy.chunks().iter().filter(is_owed).filter_map(|held| held.chunk.stripe).collect()
+        });
+        owed.unwrap_or_default()
+    }
+
     /// `session` may just have become at home here, and been fetched.
     pub(super) fn backfill_if_gained(self: &Rc<Self>, session: &SessionId) {
         if self.holdings.gained.borrow_mut().remove(session) && self.backfill(session) {

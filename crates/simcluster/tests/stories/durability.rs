@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use tensorkeel_simcluster::{Shape, Sim, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, story};
 
 /// Host 4 is transient.
 async fn with_a_transient_host() -> Result<Sim> {
@@ -13,6 +13,23 @@ async fn with_a_transient_host() -> Result<Sim> {
     sim.ready().await?;
     sim.rest(20).await;
     Ok(sim)
+}
+
+#[test]
+fn what_is_appended_while_all_drives_fail_is_written_once_they_work() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+        sim.rest(5).await;
+        (0..4).for_each(|host| sim.set_all_drives(host, Some(DriveFault::Failed)));
+        sim.cache(0).open("agent").await?.append(blocks(0..16)).await?;
+        sim.rest(9).await;
+        (0..4).for_each(|host| sim.set_all_drives(host, None));
+        sim.rest(30).await;
+
+        sim.flush_memory().await?;
+        assert_eq!(sim.cache(1).read("agent").await?.len(), 16);
+        Ok(())
+    });
 }
 
 #[test]

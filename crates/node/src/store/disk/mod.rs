@@ -208,6 +208,11 @@ impl Disks {
             .then(|| self.groups.choose(last, &|it| self.placer.is_usable(it)))
     }
 
+    /// Whether any holder of `stripe` may take a write now.
+    pub(crate) fn takes_writes(&self, stripe: Stripe) -> bool {
+        self.groups.of(stripe).holders.iter().any(|it| self.placer.is_usable(self.groups.life(*it)))
+    }
+
     /// The metadata store has told of these groups.
     pub(crate) fn learn_groups(&self, groups: BTreeMap<Stripe, DriveGroup>) {
         groups.into_iter().for_each(|(stripe, group)| self.groups.learn(stripe, group));
