@@ -5,7 +5,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from subprocess import PIPE
 from types import SimpleNamespace
 from typing import TypeVar
@@ -158,7 +158,7 @@ def test_a_rank_that_is_several_searches_behind_gets_no_other_version(
     assert {found_by(cache) for cache in [first] * lead + [late] * (lead - 1)} == {b"1" * 8}
     writers[0].free("one")
     store(writers, "two", b"2")
-    assert [found_by(cache) for cache in (late, late, first, late)] == [b"", b"", b"2" * 8, b"2" * 8]
+    assert [found_by(cache) for cache in (late, late, first)] == [b"", b"2" * 8, b"2" * 8]
 
 
 @pytest.mark.parametrize("kept", [0, 2])
@@ -172,71 +172,6 @@ def test_a_late_rank_misses_the_search_whose_version_the_first_has_left_behind(
     store(writers, "two", b"2")
     together(lambda cache: cache.open("one").truncate(kept), writers)
     assert [found_by(cache) for cache in (first, late, late)] == [b"2" * 8, b"", b"2" * 8]
-
-
-def any_two(client: tk.Client, namespace: str) -> list[tk.Cache]:
-    return [client.cache(namespace, rank=it, ranks=2, engine="readers", any_ranks=True) for it in range(2)]
-
-
-def copied(*views: tk.Blocks) -> bytes:
-    data = b"".join(block.data.tobytes() for view in views for block in view)
-    for view in views:
-        view.release()
-    return data
-
-
-@pytest.mark.parametrize("is_streamed", [False, True])
-@pytest.mark.parametrize("first_in", ["chat", "other"])
-@pytest.mark.parametrize("second_in", ["chat", "another"])
-def test_the_ranks_of_a_turn_mix_no_versions(
-    client: tk.Client, namespace: str, is_streamed: bool, first_in: str, second_in: str
-) -> None:
-    def take(cache: tk.Cache) -> bytes:
-        turn = cache.turn("chat")
-        with turn.stream(PROMPT[:2]) if is_streamed else turn.resolve(PROMPT[:2]) as blocks:
-            return b"".join(block.data.tobytes() for block in blocks)
-
-    ranks, writer = any_two(client, namespace), client.cache(namespace)
-    writer.open(first_in).append(PROMPT[:2], [b"pp", b"aa"])
-    assert take(ranks[0]) == b"pa"
-    writer.free(first_in)
-    writer.open(second_in).append(PROMPT[:2], [b"pp", b"bb"])
-    assert [take(ranks[it]) for it in (1, 1, 0, 1)] == [b"p", b"p", b"pb", b"pb"]
-
-
-def test_two_sessions_give_ranks_their_own_versions_in_any_order(client: tk.Client, namespace: str) -> None:
-    ranks = any_two(client, namespace)
-    for name in "ab":
-        client.cache(namespace).open(name).append([b"key"], [name.encode() * 2])
-    for rank, name in [(0, "a"), (1, "b"), (0, "b"), (1, "a")]:
-        assert copied(ranks[rank].turn(name).resolve([b"key"])) == name.encode()
-
-
-def test_a_turns_search_is_not_taken_for_the_fellow_of_a_plain_one(client: tk.Client, namespace: str) -> None:
-    ranks, writer = any_two(client, namespace), client.cache(namespace)
-    writer.open("old").append([b"key"], [b"aa"])
-    assert copied(ranks[0].turn("chat").resolve([b"key"]), ranks[1].resolve([b"key"])) == b"aa"
-    writer.free("old")
-    writer.open("new").append([b"key"], [b"bb"])
-    assert copied(ranks[0].resolve([b"key"])) == b""
-
-
-@pytest.mark.parametrize("exists", [False, True])
-def test_a_rank_that_is_a_read_behind_misses_a_replaced_block_and_is_not_shed(
-    client: tk.Client, namespace: str, exists: bool
-) -> None:
-    (first, late), writer = any_two(client, namespace), client.cache(namespace)
-    if exists:
-        writer.open("chat")
-    with suppress(tk.Miss):
-        assert copied(first.read("chat")) == b""
-    session = writer.open("chat")
-    session.append(PROMPT[:2], [b"pp", b"aa"])
-    assert copied(first.read("chat"), late.read("chat")) == b"papa"
-    session.truncate(1)
-    session.append(PROMPT[1:2], [b"bb"])
-    view = late.read("chat")
-    assert (view.shed, view.missed, copied(view)) == (False, 1, b"p")
 
 
 def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:

@@ -19,13 +19,11 @@ use crate::{Blocks, Client, Session};
 pub struct Cache {
     pub(crate) client: Client,
     namespace: Namespace,
-    /// See [`Query::turn`](tensorkeel_core::engine::Query::turn).
-    pub(crate) turn: Option<(Name, u32)>,
 }
 
 impl Cache {
     pub(crate) fn new(client: Client, namespace: Namespace) -> Self {
-        Self { client, namespace, turn: None }
+        Self { client, namespace }
     }
 
     /// The same cache with another timeout for each call. Its sessions inherit it.

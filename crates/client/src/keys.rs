@@ -115,7 +115,7 @@ impl Cache {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
         let (namespace, versions) = (self.namespace().clone(), versions.map(<[_]>::to_vec));
-        Ok(Query { namespace, keys: Default::default(), versions, known: 0, turn: self.turn.clone() })
+        Ok(Query { namespace, keys: Default::default(), versions, known: 0 })
     }
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Outline, Overlap, Part, Rank, Request,
-    Response, SessionRequest,
+    Append, Certainty, FetchLimit, Handle, JointWrite, Outline, Overlap, Part, Rank, Request, Response,
+    SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
 
@@ -208,9 +208,7 @@ impl Session {
         let deadline = self.client.deadline();
         let connection = self.client.connection(deadline).await?;
         let (handle, certainty) = self.as_landed(&connection, deadline).await?;
-        let request =
-            JointRequest::Listed(self.shared.id.namespace.clone(), Box::new(request(handle, certainty)))
-                .by(self.client.part);
+        let request = Request::Session(request(handle, certainty));
         let (response, namespace) =
             (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
         self.client.blocks(connection, namespace, response, deadline).await

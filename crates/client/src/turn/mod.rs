@@ -337,16 +337,9 @@ impl Turn {
         (agreed < prompt.blocks() && (has_diverged || is_exhausted(listed))).then_some(agreed)
     }
 
-    /// The cache in which it seeks its prompt from `position` on.
-    fn seeking(&self, position: u32) -> Cache {
-        let mut cache = self.cache.clone();
-        cache.turn = (cache.client.part.ranks() > 1).then(|| (self.id.name.clone(), position));
-        cache
-    }
-
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, 0);
-        let (query, limit) = (self.seeking(0).keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
+        let (query, limit) = (self.cache.keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
         let query = Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), ..query };
         let request = JointRequest::Search(Search::Stale(self.id.name.clone(), query, limit));
         Ok(self
@@ -359,8 +352,7 @@ impl Turn {
 
     async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32, known: u32) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, from);
-        let found =
-            self.seeking(from).resolve_list(keys, versions, known).await?.out_of(prompt.blocks() - from);
+        let found = self.cache.resolve_list(keys, versions, known).await?.out_of(prompt.blocks() - from);
         Ok(self.refusal(&found, prompt.blocks() - from).unwrap_or(found))
     }
 

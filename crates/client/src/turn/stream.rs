@@ -68,7 +68,7 @@ impl TurnStream {
                 let listed = match stream.next().await {
                     // The handle cannot count its blocks. The prompt can, and its keys find them too.
                     Err(Error::Moved(_)) => {
-                        let rest = self.turn.seeking(self.given).stream(fitting(self.next_keys()), None)?;
+                        let rest = self.turn.cache.stream(fitting(self.next_keys()), None)?;
                         self.source = Source::Keys(rest, None);
                         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
                         return Box::pin(self.next()).await;
@@ -145,8 +145,7 @@ impl TurnStream {
         let Some(agreed) = self.turn.switch_to_keys(listed, &keys) else { return Ok(listed.clone()) };
         let rest = keys.slice(agreed as usize..keys.len());
         let last = (self.given + listed.len() > 0).then(|| listed.none(0));
-        self.source =
-            Source::Keys(self.turn.seeking(self.given + agreed).stream(fitting(rest.clone()), None)?, last);
+        self.source = Source::Keys(self.turn.cache.stream(fitting(rest.clone()), None)?, last);
         Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
     }
 }

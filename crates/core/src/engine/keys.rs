@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{FetchLimit, NewBlocks, Part, PinId, Search};
-use crate::{Digest, Key, KeyList, Name, Namespace, SessionId, Version};
+use crate::{Digest, Key, KeyList, Namespace, SessionId, Version};
 
 /// What an engine that knows no sessions can ask.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +55,6 @@ pub struct Query {
     pub versions: Option<Vec<Version>>,
     /// How many of the first keys the caller has already. A count does not look for those, and any version of them will do.
     pub known: u32,
-    /// The session whose turn a rank is resolving with this, and the position of the first key in its prompt.
-    pub turn: Option<(Name, u32)>,
 }
 
 /// A search whose first keys are left out, because the node is likely to have them from an earlier one.

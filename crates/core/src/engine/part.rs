@@ -60,8 +60,6 @@ pub enum JointRequest {
     GivesUp(Destination, Slot),
     /// As [`SessionRequest::Read`].
     Read(SessionId, Option<FetchLimit>),
-    /// A handle's [`SessionRequest::Resolve`], [`SessionRequest::Stream`] or [`SessionRequest::Next`].
-    Listed(Namespace, Box<SessionRequest>),
 }
 
 /// The requests that look for blocks by their keys.
@@ -333,9 +331,7 @@ impl JointRequest {
             Self::Open(opening) => opening.session().namespace,
             Self::Write(write) => write.destination().namespace().clone(),
             Self::Search(search) => search.query().namespace.clone(),
-            Self::Enlist(namespace) | Self::Next(namespace, _) | Self::Listed(namespace, _) => {
-                namespace.clone()
-            }
+            Self::Enlist(namespace) | Self::Next(namespace, _) => namespace.clone(),
             Self::GivesUp(destination, _) => destination.namespace().clone(),
             Self::Read(session, _) => session.namespace.clone(),
         }
@@ -350,7 +346,6 @@ impl JointRequest {
             (Part::WHOLE, Self::Read(session, limit)) => {
                 Request::Session(SessionRequest::Read(session, limit))
             }
-            (Part::WHOLE, Self::Listed(_, request)) => Request::Session(*request),
             (Part::WHOLE, Self::Next(_, pin)) => Request::Keys(KeyRequest::Next(pin)),
             (Part::WHOLE, Self::GivesUp(_, slot)) => Request::Session(SessionRequest::IsDown(slot)),
             (_, request) => Request::Joint(part, request),

@@ -199,15 +199,9 @@ impl Engine {
 
     /// The version of each block of a `view` that has been pinned since this task last waited.
     pub(crate) fn versions_in(&self, view: &View) -> Vec<Version> {
-        self.blocks_in(view, |_, version| version)
-    }
-
-    /// What `pick` makes of the key and version of each block in such a view.
-    pub(crate) fn blocks_in<T>(&self, view: &View, pick: impl Fn(&[u8], Version) -> T) -> Vec<T> {
         let grants = self.grants.borrow();
         let blocks = grants.pins[&view.pin].chunks.iter().zip(&view.spans).flat_map(|(chunk, span)| {
-            (span.first..span.first + span.blocks)
-                .map(|block| pick(chunk.key(block as usize), chunk.version(block as usize)))
+            (span.first..span.first + span.blocks).map(|block| chunk.version(block as usize))
         });
         blocks.collect()
     }

@@ -1,7 +1,6 @@
 //! Holds the views of an engine's ranks to its [`Bindings`]: it searches for the bound versions, and cuts off others.
 //!
-//! Two sessions may rightly have two versions of a key. So a turn's blocks, whether from its handle or by their keys,
-//! are owed at their places in its session, and only those that it finds by keys are bound.
+//! A handle's views need none of this, since all ranks have one handle and change its list only together.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::hash::{BuildHasher, Hash};
@@ -14,8 +13,7 @@ use tensorkeel_core::engine::{KeyRequest, Part, PinId, Request, Response, Search
 use tensorkeel_core::{Error, Key, Namespace, Result, SessionId, Version};
 use tokio::time::Instant;
 
-use super::bindings::{Bindings, Second, Subject};
-use super::calls::{Call, Topic};
+use super::bindings::{Bindings, Readers, Second, Subject};
 use crate::engines::Engine;
 
 pub(super) struct Agreement {
@@ -35,20 +33,15 @@ struct Held {
     agreement: Rc<Agreement>,
     subjects: Rc<[Subject]>,
     places: Range<usize>,
-    /// Shows the debts that the view is still held.
-    _view: Rc<()>,
 }
 
-/// Blocks that are asked for.
+/// Keys that are asked for. Those that have had no answer when it is dropped count as missed.
 struct Question {
     agreement: Rc<Agreement>,
-    /// The call that binds the `subjects`. A handle's view has neither.
-    call: Option<Call>,
+    readers: Readers,
     subjects: Rc<[Subject]>,
-    /// The resolve of a turn or handle that this is a part of, and the first block's position in it.
-    turn: Option<(Call, usize)>,
-    /// How many have had their answer.
-    answered: usize,
+    /// Those without an answer.
+    open: Range<usize>,
     /// A search for the bound versions has ended early.
     is_gone: bool,
 }
@@ -70,20 +63,17 @@ impl Agreement {
         if query.versions.is_some() || matches!(search, Search::PrefixLen(_)) {
             return serve(search.into()).await;
         }
-        let (callers, subjects) = (callers(part, others), of_keys(&query.namespace, part, query.keys.iter()));
-        let call = self.bindings().begin(hash((&query.turn, part.group(), &subjects)), callers);
-        let turn = query.turn.clone().map(|(name, position)| {
-            let topic = turns_of(&SessionId { namespace: query.namespace.clone(), name }, part);
-            let count = if matches!(search, Search::Stale(..)) { Bindings::begin } else { Bindings::go_on };
-            (count(&mut self.bindings(), topic, callers), position as usize)
-        });
-        let answered = query.keys.len().min(query.known as usize);
-        let mut question = Question { call: Some(call), subjects, turn, answered, ..self.ask() };
+        let mut question = self.ask(part, of_keys(&query.namespace, part, query.keys.iter()));
+        question.readers.bits |= others;
+        question.open.start = query.keys.len().min(query.known as usize);
         let find = async |search: Search| serve(search.into()).await.map(into_view);
         let mut view = question.find_bound(engine, &search, find).await?;
-        // A turn that has fallen back goes on by keys, unless its view is shed.
-        let sheds = !matches!(search, Search::Stale(..)) || view.shed;
-        let held = question.answer(engine, &mut view, query.known as usize, sheds);
+        let was_shed = view.shed;
+        let held = question.answer(engine, &mut view, query.known as usize);
+        if matches!(search, Search::Stale(..)) && !was_shed {
+            // The turn goes on by keys, and so asks for the rest again.
+            (view.shed, question.open) = (false, 0..0);
+        }
         Ok(claim(engine, view, held, question))
     }
 
@@ -96,46 +86,31 @@ impl Agreement {
         let rest = engine.tied::<Claim>(after).and_then(|claim| claim.rest.take());
         let mut question = rest.ok_or_else(|| Error::Invalid(format!("nothing follows view {}", after.0)))?;
         let mut view = into_view(batch.await?);
-        let held = question.answer(engine, &mut view, 0, question.call.is_some());
+        let held = question.answer(engine, &mut view, 0);
         Ok(claim(engine, view, held, question))
     }
 
-    /// As much of what a `read` of `session` finds as agrees with the other ranks' reads.
-    pub(super) async fn read(
+    /// As much of what a read of `session` has `found` as agrees with the other ranks' reads.
+    pub(super) fn read(
         self: &Rc<Self>,
         engine: &Engine,
-        (part, session): (Part, &SessionId),
-        read: impl Future<Output = Result<Response>>,
-    ) -> Result<Response> {
-        let call = self.bindings().begin(hash(("reads", session, part.group())), callers(part, 0));
-        let mut view = into_view(read.await?);
-        let subjects = of_positions(session, part, 0..len(&view));
+        part: Part,
+        session: &SessionId,
+        found: Response,
+    ) -> Response {
+        let mut view = into_view(found);
+        let listed = len(&view) + view.missed as usize;
+        let mut question = self.ask(part, of_positions(session, part, 0..listed));
         // A session has only one list.
-        let mut question = Question { call: Some(call), subjects, is_gone: true, ..self.ask() };
-        let held = question.answer(engine, &mut view, 0, false);
-        Ok(claim(engine, view, held, question))
-    }
-
-    /// As much of a handle's `view` as agrees with what the other ranks have resolved in `session`.
-    pub(super) async fn listed(
-        self: &Rc<Self>,
-        engine: &Engine,
-        (part, session): (Part, &SessionId),
-        view: impl Future<Output = Result<Response>>,
-    ) -> Result<Response> {
-        let call = self.bindings().begin(turns_of(session, part), callers(part, 0));
-        let mut view = into_view(view.await?);
-        let mut question = Question { turn: Some((call, 0)), ..self.ask() };
-        let held = question.answer(engine, &mut view, 0, false);
-        Ok(claim(engine, view, held, question))
+        question.is_gone = true;
+        let held = question.answer(engine, &mut view, 0);
+        claim(engine, view, held, question)
     }
 
     /// Call it once all ranks have come for a write.
     pub(super) fn note_write(&self, part: Part, write: &Request) {
         let (namespace, blocks, positions) = match write {
             Request::Session(SessionRequest::Append(append)) => {
-                // All ranks have one handle, and are past their resolves.
-                self.bindings().forget(turns_of(&append.session, part));
                 let positions = append.at as usize..append.at as usize + append.new.blocks.len();
                 (
                     &append.session.namespace,
@@ -152,9 +127,9 @@ impl Agreement {
         }
     }
 
-    fn ask(self: &Rc<Self>) -> Question {
-        let (agreement, subjects) = (self.clone(), Rc::default());
-        Question { agreement, call: None, subjects, turn: None, answered: 0, is_gone: false }
+    fn ask(self: &Rc<Self>, part: Part, subjects: Rc<[Subject]>) -> Question {
+        let readers = Readers { bits: 1 << part.rank(), ranks: part.ranks() };
+        Question { agreement: self.clone(), readers, open: 0..subjects.len(), subjects, is_gone: false }
     }
 
     fn bindings(&self) -> RefMut<'_, Bindings> {
@@ -166,25 +141,24 @@ impl Agreement {
 
 impl Claim {
     /// That of another `rank` for which the search was made. It goes through the rest of the stream by itself.
-    pub(super) fn split_off(&self, rank: usize) -> Self {
-        let rest = self.rest.take();
-        self.rest.set(rest.as_ref().map(|rest| rest.of(|it| it != rank)));
-        Self { held: self.held.clone(), rest: Cell::new(rest.map(|rest| rest.of(|it| it == rank))) }
+    pub(super) fn split_off(&self, rank: usize, own: usize) -> Self {
+        let mut rest = self.rest.take();
+        let other = rest.as_mut().map(|rest| {
+            rest.readers.bits = 1 << own;
+            Question {
+                agreement: rest.agreement.clone(),
+                readers: Readers { bits: 1 << rank, ..rest.readers },
+                subjects: rest.subjects.clone(),
+                open: rest.open.clone(),
+                is_gone: rest.is_gone,
+            }
+        });
+        self.rest.set(rest);
+        Self { held: self.held.clone(), rest: Cell::new(other) }
     }
 }
 
 impl Question {
-    /// That of some of its `ranks`.
-    fn of(&self, ranks: impl Fn(usize) -> bool) -> Self {
-        Self {
-            agreement: self.agreement.clone(),
-            call: self.call.as_ref().map(|call| call.of(&ranks)),
-            subjects: self.subjects.clone(),
-            turn: self.turn.as_ref().map(|(call, position)| (call.of(&ranks), *position)),
-            ..*self
-        }
-    }
-
     /// The answer to `search`, with the bound versions as far as they can be had.
     async fn find_bound(
         &mut self,
@@ -203,14 +177,8 @@ impl Question {
         }
         self.is_gone = true;
         let is_firm = |place: usize| {
-            let (call, other) = (self.call.as_ref().expect("a search has one"), found.get(place).copied());
-            (self.answered..self.subjects.len()).contains(&place)
-                && !self.agreement.bindings().allows(
-                    call,
-                    self.subjects[place],
-                    other.filter(|it| Some(it) != versions.get(place)),
-                    true,
-                )
+            self.open.contains(&place)
+                && !self.agreement.bindings().is_loose(self.readers, self.subjects[place])
         };
         if is_firm(end) {
             exact.shed = !matches!(search, Search::Stale(..));
@@ -226,32 +194,32 @@ impl Question {
     fn bound_instead(&self, found: &[Version], is_arriving: bool) -> Option<Vec<Version>> {
         let mut bindings = self.agreement.bindings();
         let versions = Vec::from_iter(self.subjects.iter().enumerate().map_while(|(place, subject)| {
-            let bound = bindings.version(*subject).filter(|_| place >= self.answered);
+            let bound = bindings.version(*subject).filter(|_| self.open.contains(&place));
             bound.or(found.get(place).copied())
         }));
         (!versions.starts_with(found) || is_arriving && versions.len() > found.len()).then_some(versions)
     }
 
-    /// Answers with `view`, but for its first `known` blocks. It ends where the ranks must miss, and is then marked as `sheds` says.
-    fn answer(&mut self, engine: &Engine, view: &mut View, known: usize, sheds: bool) -> Held {
-        let blocks = engine.blocks_in(view, |key, version| (self.turn.as_ref().map(|_| hash(key)), version));
-        let (first, token, mut bindings) = (self.answered, Rc::new(()), self.agreement.bindings());
-        for (place, &(key, version)) in (first..).zip(blocks.iter().skip(known)) {
-            let bound = self.call.as_ref().zip(self.subjects.get(place).copied());
-            let in_turn =
-                self.turn.as_ref().map(|(call, from)| (call, hash((call.tally.id, from + place, key))));
-            let both = bound.into_iter().chain(in_turn);
-            if !both.clone().all(|(call, it)| bindings.allows(call, it, Some(version), self.is_gone)) {
-                cut(view, (known + place - first) as u32);
-                view.shed = sheds;
-                break;
-            }
-            bound.into_iter().for_each(|(_, subject)| bindings.bind(subject, version));
-            both.for_each(|(call, subject)| bindings.give(call, subject, version, &token));
-            self.answered += 1;
+    /// Answers the next keys with `view`, but for its first `known` blocks. It ends where the readers must miss.
+    fn answer(&mut self, engine: &Engine, view: &mut View, known: usize) -> Held {
+        let (versions, mut bindings) = (engine.versions_in(view), self.agreement.bindings());
+        let blocks = self.subjects[self.open.clone()].iter().zip(versions.iter().skip(known));
+        let given = blocks
+            .take_while(|(it, version)| bindings.give(self.readers, **it, **version, self.is_gone))
+            .count();
+        if known + given < versions.len() {
+            cut(view, (known + given) as u32);
         }
-        let places = first.min(self.subjects.len())..self.answered.min(self.subjects.len());
-        Held { agreement: self.agreement.clone(), subjects: self.subjects.clone(), places, _view: token }
+        let places = self.open.start..self.open.start + given;
+        self.open.start = places.end;
+        Held { agreement: self.agreement.clone(), subjects: self.subjects.clone(), places }
+    }
+}
+
+impl Drop for Question {
+    fn drop(&mut self) {
+        let mut bindings = self.agreement.bindings();
+        self.subjects[self.open.clone()].iter().for_each(|subject| bindings.miss(self.readers, *subject));
     }
 }
 
@@ -285,14 +253,6 @@ fn of_positions(session: &SessionId, part: Part, positions: Range<usize>) -> Rc<
     positions.map(|position| hash((scope, position))).collect()
 }
 
-fn turns_of(session: &SessionId, part: Part) -> Topic {
-    hash(("turns", session, part.group()))
-}
-
-fn callers(part: Part, others: u64) -> (u64, usize) {
-    (1 << part.rank() | others, part.ranks())
-}
-
 fn hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
@@ -309,6 +269,7 @@ fn len(view: &View) -> usize {
 /// Misses all but the first `len` blocks.
 fn cut(view: &mut View, mut len: u32) {
     view.missed += std::mem::take(&mut view.arriving);
+    view.shed = true;
     view.spans.retain_mut(|span| {
         let kept = span.blocks.min(len);
         view.missed += span.blocks - kept;

@@ -5,7 +5,6 @@
 
 mod agreement;
 mod bindings;
-mod calls;
 mod fallbacks;
 mod namesakes;
 mod opens;
@@ -16,10 +15,10 @@ mod writes;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tensorkeel_core::Result;
 use tensorkeel_core::engine::{
     Destination, JointRequest, KeyRequest, Part, Request, Response, SessionRequest,
 };
-use tensorkeel_core::{Error, Result};
 use tokio::time::Instant;
 
 use self::agreement::Agreement;
@@ -90,17 +89,7 @@ impl Ranks {
             }
             JointRequest::Read(session, limit) => {
                 let read = Request::Session(SessionRequest::Read(session.clone(), limit));
-                self.agreement.read(engine, (part, &session), serve(read, deadline)).await
-            }
-            JointRequest::Listed(_, request) => {
-                let view = serve(Request::Session((*request).clone()), deadline);
-                match *request {
-                    SessionRequest::Resolve { session, .. } | SessionRequest::Stream { session, .. } => {
-                        self.agreement.listed(engine, (part, &session), view).await
-                    }
-                    SessionRequest::Next(_, pin) => Agreement::next(engine, pin, view).await,
-                    _ => Err(Error::Invalid("this request asks for no view of a handle".into())),
-                }
+                Ok(self.agreement.read(engine, part, &session, serve(read, deadline).await?))
             }
             JointRequest::GivesUp(subject, slot) => {
                 Ok(Response::IsDown(self.fallbacks.gives_up(subject, slot, part)))

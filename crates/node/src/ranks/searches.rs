@@ -77,7 +77,7 @@ impl Searches {
         for Waiting { rank, viewer, waker, .. } in others {
             drop(waker.send(match &outcome {
                 Ok(Response::View(view)) => {
-                    let claim = engine.tied::<Claim>(view.pin).map(|it| it.split_off(rank));
+                    let claim = engine.tied::<Claim>(view.pin).map(|it| it.split_off(rank, part.rank()));
                     Woken::WithView(engine.copy_view(view, viewer), claim)
                 }
                 outcome => Woken::With(outcome.clone()),

@@ -77,7 +77,7 @@ fn a_late_ranks_stream_follows_the_first_through_several_sessions() {
 }
 
 #[test]
-fn late_ranks_miss_a_gone_version_until_the_first_has_asked_again() {
+fn a_late_rank_misses_once_if_the_first_ranks_version_is_gone() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
         let (writers, readers) = (named("writers", 0).await?, named("readers", 0).await?);
@@ -87,11 +87,11 @@ fn late_ranks_miss_a_gone_version_until_the_first_has_asked_again() {
         all_stored(append(&open(&writers, "new").await?, 0..2, 48).await)?;
         sim.rest(1).await;
 
-        for cache in readers[1..].iter().cycle().take(9) {
+        for cache in &readers[1..] {
             let view = cache.resolve(keys(0..2)).await?;
             ensure!((view.len(), view.missed()) == (0, 2), "{view:?}");
         }
-        for (rank, cache) in readers.iter().enumerate() {
+        for (rank, cache) in readers.iter().enumerate().rev() {
             ensure!(contents(&cache.resolve(keys(0..2)).await?) == parts(rank, 0..2, 48));
         }
         sim.rest(1).await;

@@ -1,34 +1,29 @@
-//! Decides which version of a block a rank may be given.
+//! Binds each key, for one engine, to the version that any of its ranks was given. Every rank gets that, or a miss.
 //!
-//! A key has several versions if several hosts have computed it, or if it was stored anew. The rule:
+//! A key has several versions if several hosts have computed it, or if it was stored anew. The invariant:
 //!
-//! **What one rank is given, the others are owed. A rank that is owed a version gets that, or a miss.**
+//! 1. A binding stands while any rank holds a view of it, and for [`MAX_LAG`] after it was last given unless its
+//!    prefix can no longer be had. Neither depends on which searches belong together.
+//! 2. One that is gone and released yields only to a rank that owes it no search. So ranks that make the same searches
+//!    in the same order never get two versions in one of them, however they lag.
 //!
-//! The debt is paid when the rank is given that version in the same [`Call`]. It lapses when the rank is past that call
-//! and those that got the version have asked again, or [`MAX_LAG`] after the gift once its view is released.
-//! So nothing that a rank does alone ends it.
-//!
-//! A key is also *bound* to the version that was last given: always while a view of it is held, and for [`MAX_LAG`]
-//! if it can still be had. Nothing here keeps bytes alive, since a free must hide them at once.
+//! Misses end once the ranks have asked equally often, once they search again after storing the key together, and
+//! at the latest [`MAX_LAG`] after the last view. Nothing here keeps bytes alive, since a free must hide them at once.
 
 use std::collections::hash_map::Entry;
-use std::rc::{Rc, Weak};
 
 use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
 use tensorkeel_core::Version;
 
 use super::MAX_LAG;
-use super::calls::{Call, Calls, Tally, Topic};
 
-/// Beyond so many blocks, further ones are missed.
+/// Beyond so many keys, which take about 140 MB, further ones are missed. Half may be keys that nobody has found.
 const MAX_BINDINGS: usize = 900_000;
-/// A block's debts beyond so many are merged, and lapse only with time.
-const MAX_DEBTS: usize = 16;
 /// One more, since times are rounded down.
-pub(super) const LAG: Second = MAX_LAG.as_secs() as Second + 1;
+const LAG: Second = MAX_LAG.as_secs() as Second + 1;
 
-/// Stands for an engine, and for a key or a place in a session.
+/// Stands for an engine, a namespace and a key.
 pub(super) type Subject = u64;
 /// A time, from any fixed start.
 pub(super) type Second = u32;
@@ -36,32 +31,49 @@ pub(super) type Second = u32;
 #[derive(Default)]
 pub(super) struct Bindings {
     all: HashMap<Subject, Binding>,
-    calls: Calls,
     now: Second,
     swept: Second,
 }
 
-#[derive(Default)]
+/// The ranks that are given one answer.
+#[derive(Clone, Copy)]
+pub(super) struct Readers {
+    /// A bit for each of them.
+    pub(super) bits: u64,
+    /// How many their engine has.
+    pub(super) ranks: usize,
+}
+
 struct Binding {
     version: Option<Version>,
     /// How many answers with it are still pinned.
     views: u32,
+    debts: SmallVec<[Debt; 8]>,
+    asked: Second,
     given: Second,
-    debts: Vec<Debt>,
+    /// When the version before this one was last given.
+    former_given: Second,
+    saved: Option<Box<Saved>>,
 }
 
-/// A version that calls about one topic have given to some ranks, and not alike to all.
+/// Numbers of one rank's coming searches.
+#[derive(Clone, Copy, Default)]
 struct Debt {
+    /// Those that the foremost rank has made, whatever it has found.
+    behind: u16,
+    /// Those whose answers may be combined with the bound version,
+    to_bound: u16,
+    /// and with a former one.
+    to_former: u16,
+}
+
+/// What all ranks have stored together. It clears the debts that searches of a single rank have left.
+struct Saved {
     version: Version,
-    /// `None` if it is merged from several topics.
-    tally: Option<Rc<Tally>>,
-    /// The number of the last call in which each rank was given it, or 0.
-    last: SmallVec<[u64; 4]>,
-    given: Second,
-    /// The view in which it was last given.
-    view: Weak<()>,
-    /// All ranks have stored another version since, so it holds only calls about the same topic.
-    is_outdated: bool,
+    /// A bit for each rank that has missed the key since,
+    missed: u64,
+    /// and for each of those after which the foremost has searched again.
+    cleared: u64,
 }
 
 impl Bindings {
@@ -70,25 +82,9 @@ impl Bindings {
         self.now = now;
         if now >= self.swept + if self.all.len() < MAX_BINDINGS { LAG } else { 1 } {
             self.swept = now;
-            self.all.retain(|_, it| !it.aged(now).is_empty());
+            self.all.retain(|_, it| it.views > 0 || now < it.asked + LAG);
             self.all.shrink_to(2 * self.all.len());
-            self.calls.sweep(now);
         }
-    }
-
-    /// See [`Calls::begin`].
-    pub(super) fn begin(&mut self, topic: Topic, callers: (u64, usize)) -> Call {
-        self.calls.begin(topic, callers, self.now)
-    }
-
-    /// See [`Calls::go_on`].
-    pub(super) fn go_on(&mut self, topic: Topic, callers: (u64, usize)) -> Call {
-        self.calls.go_on(topic, callers, self.now)
-    }
-
-    /// See [`Calls::forget`].
-    pub(super) fn forget(&mut self, topic: Topic) {
-        self.calls.forget(topic);
     }
 
     /// The version that is bound.
@@ -96,121 +92,158 @@ impl Bindings {
         self.get(subject)?.version
     }
 
-    /// Whether `call` may be given `version`, or with `None` one that is new.
-    ///
-    /// `is_gone` says that the bound versions of this search could not all be had.
-    pub(super) fn allows(
-        &mut self,
-        call: &Call,
-        subject: Subject,
-        version: Option<Version>,
-        is_gone: bool,
-    ) -> bool {
-        let has_room = self.all.len() < MAX_BINDINGS;
-        self.get(subject).map_or(has_room, |it| {
-            (it.version.is_none() || it.version == version || is_gone && it.views == 0)
-                && !it.debts.iter().any(|debt| Some(debt.version) != version && debt.is_owed_to(call))
-        })
+    /// Whether the binding may yield to these `readers` if its version is gone.
+    pub(super) fn is_loose(&mut self, readers: Readers, subject: Subject) -> bool {
+        self.get(subject)
+            .is_none_or(|it| it.yields(readers.but(it.saved.as_ref().map_or(0, |it| it.cleared))))
     }
 
-    /// Notes that `call` is given a version that it is [allowed](Self::allows), in `view`.
-    pub(super) fn give(&mut self, call: &Call, subject: Subject, version: Version, view: &Rc<()>) {
-        let mut binding = match self.all.entry(subject) {
-            Entry::Occupied(known) => known,
-            Entry::Vacant(place) => place.insert_entry(Binding::default()),
-        };
-        binding.get_mut().give(call, version, view, self.now);
-        if binding.get().is_empty() {
-            binding.remove();
+    /// Gives `readers` this version until [`Self::release`], if they may have it. Otherwise nothing changes.
+    ///
+    /// `is_gone` says that the bound versions of this search could not all be had.
+    pub(super) fn give(
+        &mut self,
+        readers: Readers,
+        subject: Subject,
+        version: Version,
+        is_gone: bool,
+    ) -> bool {
+        let now = self.now;
+        let Some(binding) = self.get_or_add(readers, subject, MAX_BINDINGS) else { return false };
+        let is_allowed = binding.allows(readers, version, is_gone);
+        if is_allowed {
+            binding.give(readers, version, now);
+        }
+        is_allowed
+    }
+
+    /// Notes that `readers` have asked, and were given nothing.
+    pub(super) fn miss(&mut self, readers: Readers, subject: Subject) {
+        let (now, room) = (self.now, if readers.are_all() { 0 } else { MAX_BINDINGS / 2 });
+        if let Some(binding) = self.get_or_add(readers, subject, room) {
+            binding.saved.iter_mut().for_each(|saved| saved.missed |= readers.bits);
+            binding.count(readers, now);
         }
     }
 
-    /// Binds a version that is [allowed](Self::allows), firmly until [`Self::release`].
-    pub(super) fn bind(&mut self, subject: Subject, version: Version) {
-        let binding = self.all.entry(subject).or_default();
-        assert!(
-            binding.views == 0 || binding.version == Some(version),
-            "an engine's views of a key have one version"
-        );
-        (binding.version, binding.views, binding.given) = (Some(version), binding.views + 1, self.now);
-    }
-
-    /// Ends one [`Self::bind`].
+    /// Ends one [`Self::give`].
     pub(super) fn release(&mut self, subject: Subject) {
         self.all.get_mut(&subject).expect("a view keeps its bindings").views -= 1;
     }
 
     /// Notes that all ranks are storing this version together.
     pub(super) fn save(&mut self, subject: Subject, version: Version) {
-        let debts = self.get(subject).into_iter().flat_map(|it| &mut it.debts);
-        for debt in debts.filter(|it| it.version != version) {
-            debt.is_outdated = true;
-            debt.tally.iter().for_each(|tally| tally.close_up());
+        if let Some(binding) = self.get(subject)
+            && binding.saved.as_ref().is_none_or(|saved| saved.version != version)
+        {
+            binding.saved = Some(Box::new(Saved { version, missed: 0, cleared: 0 }));
         }
     }
 
     fn get(&mut self, subject: Subject) -> Option<&mut Binding> {
         Some(self.all.get_mut(&subject)?.aged(self.now))
     }
+
+    fn get_or_add(&mut self, readers: Readers, subject: Subject, room: usize) -> Option<&mut Binding> {
+        let has_room = self.all.len() < room;
+        match self.all.entry(subject) {
+            Entry::Occupied(known) => Some(known.into_mut().aged(self.now)),
+            Entry::Vacant(place) => has_room.then(|| place.insert(Binding::new(readers.ranks))),
+        }
+    }
 }
 
 impl Binding {
+    fn new(ranks: usize) -> Self {
+        let debts = smallvec![Debt::default(); ranks];
+        Self { version: None, views: 0, debts, asked: 0, given: 0, former_given: 0, saved: None }
+    }
+
     fn aged(&mut self, now: Second) -> &mut Self {
-        if now >= self.given + LAG && self.views == 0 {
+        let is_over = |since| now >= since + LAG;
+        if is_over(self.given) && self.views == 0 {
             self.version = None;
         }
-        self.debts.retain(|debt| now < debt.given + LAG || debt.view.strong_count() > 0);
+        for debt in &mut self.debts {
+            debt.behind *= u16::from(!is_over(self.asked));
+            debt.to_bound *= u16::from(!is_over(self.given));
+            debt.to_former *= u16::from(!is_over(self.former_given));
+        }
         self
     }
 
-    fn is_empty(&self) -> bool {
-        self.version.is_none() && self.debts.is_empty()
+    fn allows(&self, readers: Readers, version: Version, is_gone: bool) -> bool {
+        let saved = self.saved.as_ref().filter(|saved| saved.version == version);
+        let debtors = readers.but(saved.map_or(0, |saved| saved.cleared));
+        match self.version {
+            Some(bound) if bound != version => is_gone && self.yields(debtors),
+            _ => debtors.each().all(|rank| self.debts[rank].to_former == 0),
+        }
     }
 
-    fn give(&mut self, call: &Call, version: Version, view: &Rc<()>, now: Second) {
-        let find = |id| {
-            self.debts.iter().position(|it| it.version == version && it.tally.as_ref().map(|it| it.id) == id)
-        };
-        let is_full = self.debts.len() >= MAX_DEBTS;
-        let known = find(Some(call.tally.id)).or_else(|| find(None).filter(|_| is_full));
-        let place = known.unwrap_or_else(|| {
-            let (tally, last) =
-                ((!is_full).then(|| call.tally.clone()), smallvec![0; call.tally.counts.len()]);
-            self.debts.reserve_exact(1);
-            self.debts.push(Debt { version, tally, last, given: now, view: Weak::new(), is_outdated: false });
-            self.debts.len() - 1
-        });
-        let debt = &mut self.debts[place];
-        (debt.given, debt.view, debt.is_outdated) = (now, Rc::downgrade(view), false);
-        call.numbers.iter().for_each(|&(rank, number)| debt.last[rank] = debt.last[rank].max(number));
-        if debt.is_paid() {
-            self.debts.swap_remove(place);
-            self.debts.shrink_to_fit();
+    fn yields(&self, debtors: Readers) -> bool {
+        let mut debts = debtors.each().map(|rank| self.debts[rank]);
+        self.views == 0 && debts.all(|debt| debt.to_bound == 0 && debt.to_former == 0)
+    }
+
+    fn give(&mut self, readers: Readers, version: Version, now: Second) {
+        if self.version.replace(version).is_some_and(|former| former != version) {
+            assert_eq!(self.views, 0, "an engine's views of a key have one version");
+            self.former_given = self.given;
+            for debt in &mut self.debts {
+                debt.to_former = debt.to_former.max(std::mem::take(&mut debt.to_bound));
+            }
         }
+        self.saved.take_if(|saved| saved.version != version);
+        (self.views, self.given) = (self.views + 1, now);
+        if self.count(readers, now) {
+            return;
+        }
+        let own = readers.each().map(|rank| self.debts[rank].behind).min().expect("somebody has asked");
+        for (rank, debt) in self.debts.iter_mut().enumerate() {
+            // A rank that seems to be ahead may only have searched alone, and be about to make this search.
+            let least = u16::from(!readers.has(rank));
+            debt.to_bound = debt.to_bound.max(debt.behind.saturating_sub(own)).max(least);
+            debt.to_former *= least;
+        }
+    }
+
+    /// Counts a search. Returns whether all ranks have now made equally many.
+    fn count(&mut self, readers: Readers, now: Second) -> bool {
+        self.asked = now;
+        let is_foremost = readers.each().any(|rank| self.debts[rank].behind == 0);
+        if let Some(saved) = self.saved.as_mut().filter(|_| is_foremost) {
+            saved.cleared |= saved.missed;
+        }
+        for (rank, debt) in self.debts.iter_mut().enumerate() {
+            debt.behind = debt.behind.saturating_add(is_foremost.into());
+            for searches in [&mut debt.behind, &mut debt.to_bound, &mut debt.to_former] {
+                *searches = searches.saturating_sub(readers.has(rank).into());
+            }
+        }
+        let is_even = self.debts.iter().all(|debt| debt.behind == 0);
+        if is_even {
+            self.debts.fill(Debt::default());
+        }
+        is_even
     }
 }
 
-impl Debt {
-    fn is_owed_to(&self, call: &Call) -> bool {
-        call.numbers.iter().any(|&(rank, number)| {
-            let mut others = self.last.iter().enumerate().filter(|&(other, last)| other != rank && *last > 0);
-            let Some(tally) = &self.tally else { return others.next().is_some() };
-            let number = match tally.id == call.tally.id {
-                true => number,
-                false if self.is_outdated => return false,
-                false => tally.counts[rank].get() + 1,
-            };
-            others.any(|(other, &last)| last >= number || last >= tally.counts[other].get())
-        })
+impl Readers {
+    fn has(self, rank: usize) -> bool {
+        self.bits >> rank & 1 == 1
     }
 
-    /// A rank that has asked again since may have been alone the first time, and be making this call only now.
-    fn is_paid(&self) -> bool {
-        let number = self.last[0];
-        self.tally.as_ref().is_some_and(|tally| {
-            self.last.iter().zip(&tally.counts).all(|(last, count)| *last == number && count.get() <= number)
-                && tally.has_finished_before(number)
-        })
+    fn but(self, bits: u64) -> Self {
+        Self { bits: self.bits & !bits, ..self }
+    }
+
+    fn each(self) -> impl Iterator<Item = usize> {
+        (0..self.ranks).filter(move |&rank| self.has(rank))
+    }
+
+    fn are_all(self) -> bool {
+        self.bits.count_ones() as usize == self.ranks
     }
 }
 

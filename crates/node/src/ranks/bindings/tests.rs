@@ -1,6 +1,6 @@
 //! A model of one key, whose versions come and go while ranks search for it in a seeded order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use rand::rngs::SmallRng;
@@ -17,8 +17,7 @@ struct Model {
     stored: Vec<Version>,
     /// How many searches each rank has made.
     searches: Vec<usize>,
-    views: Vec<(Version, Rc<()>)>,
-    topic: Topic,
+    views: Vec<Version>,
     last_given: Option<(Version, Second)>,
 }
 
@@ -26,7 +25,7 @@ impl Model {
     fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (searches, (bindings, stored, views)) = (vec![0; rng.random_range(2..5)], Default::default());
-        Self { seed, rng, bindings, stored, searches, views, topic: 0, last_given: None }
+        Self { seed, rng, bindings, stored, searches, views, last_given: None }
     }
 
     fn store(&mut self) -> Version {
@@ -56,22 +55,23 @@ impl Model {
         }
     }
 
-    /// One search, as the node makes it. It checks that a bound version stands.
+    /// One search, as the node makes it. It checks the first half of the invariant.
     fn search(&mut self, bits: u64) -> Option<Version> {
-        let (call, now) = (self.bindings.begin(self.topic, (bits, self.searches.len())), self.bindings.now);
-        call.numbers.iter().for_each(|(rank, _)| self.searches[*rank] += 1);
+        let (readers, now) = (Readers { bits, ranks: self.searches.len() }, self.bindings.now);
+        readers.each().for_each(|rank| self.searches[rank] += 1);
         let bound = self.bindings.version(KEY).filter(|it| self.stored.contains(it));
         // A stream's later batches come with any version.
         let found =
             bound.filter(|_| self.rng.random_bool(0.9)).or(self.stored.choose(&mut self.rng).copied());
-        let version = found.filter(|it| self.bindings.allows(&call, KEY, Some(*it), bound.is_none()))?;
-        assert!(self.views.iter().all(|(held, _)| *held == version), "seed {}", self.seed);
-        self.bindings.bind(KEY, version);
-        self.bindings.give(&call, KEY, version, &self.views.push_mut((version, Rc::new(()))).1);
+        let Some(version) = found.filter(|it| self.bindings.give(readers, KEY, *it, bound.is_none())) else {
+            self.bindings.miss(readers, KEY);
+            return None;
+        };
+        assert!(self.views.iter().all(|held| *held == version), "seed {}", self.seed);
         if let Some((last, at)) = self.last_given.replace((version, now)) {
             assert!(last == version || !self.stored.contains(&last) || now >= at + LAG, "seed {}", self.seed);
         }
-        Some(version)
+        Some(*self.views.push_mut(version))
     }
 
     /// Whether all ranks find a version, one after the other.
@@ -115,50 +115,13 @@ fn ranks_that_make_the_same_searches_get_one_version_in_each() {
             }
             let bits = model.some_ranks();
             let Some(version) = model.search(bits) else { continue };
-            for rank in (0..model.searches.len()).filter(|rank| bits >> rank & 1 == 1) {
+            for rank in (Readers { bits, ranks: model.searches.len() }).each() {
                 assert_eq!(*answers.entry(model.searches[rank]).or_insert(version), version, "seed {seed}");
             }
         }
         changes += answers.values().zip(answers.values().skip(1)).filter(|(one, next)| one != next).count();
     }
     assert!(changes > 10_000, "the version changed only {changes} times");
-}
-
-/// Each topic is one request. Ranks take them up in any order, leave some out, and repeat a search that has missed.
-#[test]
-fn no_order_of_requests_and_no_repeat_mixes_versions() {
-    let mut changes = 0;
-    for seed in 0..3000 {
-        let (mut model, mut answers, mut served) = (Model::new(seed), BTreeMap::new(), BTreeSet::new());
-        for step in 0..200 {
-            model.disturb();
-            model.topic = step / 20 + model.rng.random_range(0..=seed % 3);
-            let rank = model.rng.random_range(0..model.searches.len());
-            if !served.contains(&(model.topic, rank))
-                && let Some(version) = model.search(1 << rank)
-            {
-                served.insert((model.topic, rank));
-                assert_eq!(*answers.entry(model.topic).or_insert(version), version, "seed {seed}");
-            }
-        }
-        changes += answers.values().zip(answers.values().skip(1)).filter(|(one, next)| one != next).count();
-    }
-    assert!(changes > 100, "the version changed only {changes} times");
-}
-
-#[test]
-fn debts_of_very_many_topics_are_merged_and_still_hold() {
-    let mut model = Model::new(0);
-    model.store();
-    for topic in 0..100 {
-        model.topic = topic;
-        assert!(model.search(1).is_some());
-    }
-    assert_eq!(model.bindings.all[&KEY].debts.len(), MAX_DEBTS + 1);
-    model.release(1.0);
-    model.stored = vec![model.store()];
-    model.bindings.save(KEY, model.stored[0]);
-    assert_eq!(model.search(2), None);
 }
 
 #[test]
@@ -175,14 +138,13 @@ fn misses_end_with_time_however_often_ranks_ask() {
 }
 
 #[test]
-fn misses_end_when_ranks_that_have_asked_equally_often_all_ask_again() {
+fn misses_end_at_once_when_ranks_have_asked_equally_often() {
     for seed in 0..3000 {
         let mut model = Model::after_chaos(seed);
         let most = *model.searches.iter().max().unwrap();
         while let Some(rank) = model.searches.iter().position(|searches| *searches < most) {
             model.search(1 << rank);
         }
-        assert!(model.search((1 << model.searches.len()) - 1).is_some(), "seed {seed}");
         assert!(model.all_find(), "seed {seed}");
     }
 }
