@@ -1,14 +1,17 @@
-# Loaders take an alias's former version
+# Loaders took an alias's former version
 
-**How it shows.** On a cut-off host, a checkout of an alias gives the version that the alias has left.
+**How it showed.** On a cut-off host, a checkout of an alias gave the version that the alias had left.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** The answer is marked `stale`, and the loaders only warn.
+**Cause.** Without etcd, a node answered from its own memory alone, and the loaders only warned.
 
-**Fix.** None. A checkout was made to refuse a stale alias, and that was undone.
+**Fix.** The panel of witnesses reads a model's record before a move is acknowledged. A node recalls an alias only if most of the panel answer, and none knows of a move. Each tries etcd first.
 
-**Test.** `known_issues/loaders-accept-stale-weights.py` is expected to fail.
+**Test.** `an_alias_is_recalled_while_etcd_is_down_unless_it_may_have_moved`.
 
-**Wrong guesses.** That refusing costs little. `latest` is the default, so no such engine could restart while etcd was down, although its node had the weights and the alias had not moved. The manual promises that it can.
-A fix must tell a host that is cut off from an etcd that is down for all, for example by asking other nodes.
+**Cost.** A host that reaches neither etcd nor most of the panel opens versions only by their own names.
+
+**Wrong guesses.** Refusing every stale alias. `latest` is the default, so no such engine could restart while etcd was down.
+
+**Left.** By reading: a move is acknowledged even while most of the panel are silent. If etcd and all who know of the move then fall silent as those return, the former version is given, marked `stale`. That is the cause of [`etcd-rollback-without-witness`](etcd-rollback-without-witness.md).

@@ -9,3 +9,5 @@
 **Fix.** None yet.
 
 **Test.** `known_issues/running-publish-is-abandoned.py` is expected to fail.
+
+**Failed attempt.** The publishing node rewrote the record of the upload as a heartbeat, and holders went by its revision. A holder still gave the upload up. Why is not known.

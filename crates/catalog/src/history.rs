@@ -17,7 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ClusterId, Digest};
+use tensorkeel_core::weights::{ModelName, Upload, VersionName};
+use tensorkeel_core::{ClusterId, Digest, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
@@ -43,10 +44,24 @@ pub struct Signature {
 
 /// A call that waits for the cluster's witnesses.
 pub struct Consultation {
-    /// The write that they should note. Without one, the store is held to what they have seen.
-    pub to_note: Option<Signature>,
+    /// What they are asked.
+    pub matter: Matter,
     /// Ends the wait.
     pub outcome: oneshot::Sender<Result<()>>,
+}
+
+/// What the witnesses are consulted about.
+pub enum Matter {
+    /// The store must have all that they have seen.
+    History,
+    /// They should note this write.
+    Write(Signature),
+    /// They should read this model's record.
+    Model(ModelName),
+    /// Two disks must note the name of this saved version. These holders are asked first.
+    Name(Upload, Vec<NodeId>),
+    /// Most must answer, and none may know that this alias has left that version since that generation.
+    Alias(ModelName, VersionName, VersionName, u64),
 }
 
 /// What one process knows of the store's history.
@@ -216,13 +231,14 @@ impl Catalog {
 
     /// Fails if the store lacks a write that a witness has seen. Comes before any conclusion from what the store lacks.
     pub async fn confirm_history(&self) -> Result<()> {
-        self.consult(None).await
+        self.consult(Matter::History).await
     }
 
-    async fn consult(&self, to_note: Option<Signature>) -> Result<()> {
+    /// Waits for the witnesses. A process that is no node has none.
+    pub async fn consult(&self, matter: Matter) -> Result<()> {
         let Some(consultations) = self.guard.history.consultations.get() else { return Ok(()) };
         let (outcome, done) = oneshot::channel();
-        drop(consultations.send(Consultation { to_note, outcome }));
+        drop(consultations.send(Consultation { matter, outcome }));
         done.await.map_err(|_| CatalogError::Unavailable("its witnesses cannot be asked".into()))?
     }
 
@@ -251,7 +267,8 @@ impl Catalog {
     /// Comes before the acknowledgement of a change. It fails if no disk notes the change in time.
     pub async fn await_note_of_change(&self) -> Result<()> {
         let Some(latest) = self.latest_write() else { return Ok(()) };
-        tokio::try_join!(self.await_note(latest.revision, NOTE_TIMEOUT), self.consult(Some(latest))).map(drop)
+        tokio::try_join!(self.await_note(latest.revision, NOTE_TIMEOUT), self.consult(Matter::Write(latest)))
+            .map(drop)
     }
 
     /// The write of which a note is awaited, from any node's disk.

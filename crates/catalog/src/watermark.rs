@@ -8,7 +8,7 @@
 //! Not every node has seen the lost writes. So the node writes its refusal into the store, where every node finds it from
 //! then on. It goes with that history: a restore clears it, and the store's latest state never had it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tensorkeel_core::weights::{Model, ModelName};
+use tensorkeel_core::weights::{Model, ModelName, Upload};
 use tensorkeel_core::{ClusterId, Digest, NodeKey};
 use tokio::sync::watch;
 
@@ -26,6 +26,7 @@ use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::history::{History, Signature};
 use crate::keys::{encode, encode_plain};
 use crate::model_record::decode_model;
+use crate::names::{self, Meaning};
 use crate::records::Record;
 use crate::{Catalog, CatalogError, Result};
 
@@ -56,6 +57,9 @@ pub struct Watermark {
     signature: Option<Signature>,
     /// Records from before restores, the latest first. Any later restore may lack their names again.
     forgotten: Vec<(ModelName, Bytes)>,
+    /// Names that these records may lack: those that were loaded, and those that have yet to be saved.
+    archived: Vec<Meaning>,
+    newly_archived: Vec<Meaning>,
 }
 
 impl Watermark {
@@ -76,7 +80,12 @@ impl Watermark {
         };
         let mark = Self::parse(&text).map(|mark| {
             let signature = mark.signature.max(Signature::load(data_dir, mark.cluster));
-            Self { revision: mark.revision.max(signature.map_or(0, |it| it.revision)), signature, ..mark }
+            Self {
+                revision: mark.revision.max(signature.map_or(0, |it| it.revision)),
+                signature,
+                archived: names::load(data_dir, mark.cluster),
+                ..mark
+            }
         });
         if mark.is_none() {
             // No worse than an empty disk, which a node must survive anyway.
@@ -87,6 +96,7 @@ impl Watermark {
 
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
+        names::append(data_dir, self.cluster, &self.newly_archived)?;
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
         let rest = encode_plain(&(
             self.has_refused,
@@ -122,7 +132,16 @@ impl Watermark {
             // The zeros stand in for the last fields, where a mark has none.
             postcard::from_bytes(&[body.get(end + 1..)?, &[0, 0, 0]].concat()).ok()?
         };
-        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, signature, forgotten })
+        Some(Self {
+            cluster,
+            revision: revision.parse().ok()?,
+            has_refused,
+            models,
+            signature,
+            forgotten,
+            archived: Vec::new(),
+            newly_archived: Vec::new(),
+        })
     }
 }
 
@@ -138,7 +157,17 @@ impl Catalog {
         let (models, signature) = (guard.models.borrow().clone(), guard.history.latest());
         let revision = *guard.revision.borrow();
         let forgotten = guard.forgotten.borrow().clone();
-        Some(Watermark { cluster: guard.cluster()?, revision, has_refused, models, signature, forgotten })
+        let (archived, newly_archived) = (Vec::new(), guard.newly_archived.borrow().clone());
+        Some(Watermark {
+            cluster: guard.cluster()?,
+            revision,
+            has_refused,
+            models,
+            signature,
+            forgotten,
+            archived,
+            newly_archived,
+        })
     }
 
     /// Tells a restored store of the names that `mark` knows, and remembers them for the next restore.
@@ -147,6 +176,16 @@ impl Catalog {
         let forgotten = Vec::from_iter(mark.models.clone().into_iter().chain(earlier.cloned()));
         for (name, known) in &forgotten {
             self.archive_forgotten(name, &read(known)).await?;
+        }
+        let mut archived = BTreeMap::<_, Vec<_>>::new();
+        for (name, version, manifest) in &mark.archived {
+            archived.entry(name).or_default().push((version.clone(), *manifest));
+        }
+        for (name, versions) in archived {
+            for some in versions.chunks(MODELS_PER_TXN) {
+                let known = Model { retired: some.iter().cloned().collect(), ..Model::default() };
+                self.archive_forgotten(name, &known).await?;
+            }
         }
         self.guard.forgotten.send_replace(forgotten);
         Ok(())
@@ -201,12 +240,34 @@ impl Catalog {
         drop(self.guard.saves_done.subscribe().wait_for(|&done| done >= wanted).await);
     }
 
+    /// Succeeds once this node's disk has the name of the saved `upload`. It does not need the store.
+    pub async fn note_name_here(&self, upload: Upload) -> Result<()> {
+        let name = (upload.model, upload.version, upload.manifest);
+        self.guard
+            .newly_archived
+            .send_modify(|names| names.extend((!names.contains(&name)).then(|| name.clone())));
+        self.flush_watermark().await;
+        match self.guard.newly_archived.borrow().contains(&name) {
+            true => Err(CatalogError::Unavailable("this node cannot save its watermark".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// The latest record of `name` that this node has read.
+    pub fn known_model(&self, name: &ModelName) -> Model {
+        self.guard.models.borrow().get(name).map(read).unwrap_or_default()
+    }
+
     /// Saves the watermark in `data_dir` once, off this thread.
     pub async fn save_watermark(&self, data_dir: &Path) {
         let (Some(mark), data_dir) = (self.watermark(), data_dir.to_owned()) else { return };
         let (history, signed_at) = (&self.guard.history, mark.signature.map_or(0, |it| it.revision));
-        match tokio::task::spawn_blocking(move || mark.save(&data_dir)).await {
-            Ok(Ok(())) => {
+        let saved =
+            tokio::task::spawn_blocking(move || mark.save(&data_dir).map(|()| mark.newly_archived)).await;
+        match saved {
+            Ok(Ok(names)) => {
+                let names = BTreeSet::from_iter(names);
+                self.guard.newly_archived.send_modify(|all| all.retain(|it| !names.contains(it)));
                 history.has_watermark.store(true, Ordering::Relaxed);
                 history.note_saved(signed_at);
             }
@@ -305,8 +366,12 @@ impl Catalog {
                 .await);
         }
         self.guard.models.send_if_modified(|known| {
-            let is_news = model.generation > known.get(name).map_or(0, |known| read(known).generation);
+            let earlier = known.get(name).map(read).unwrap_or_default();
+            let is_news = model.generation > earlier.generation;
             if is_news {
+                let meaning = |version| earlier.meaning_of(&version).map(|it| (name.clone(), version, it));
+                let gone = model.archived_since(&earlier).into_iter().filter_map(meaning);
+                self.guard.newly_archived.send_modify(|names| names.extend(gone));
                 known.insert(name.clone(), encode(&model));
             }
             is_news
@@ -347,6 +412,7 @@ pub(crate) struct Guard {
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,
     forgotten: watch::Sender<Vec<(ModelName, Bytes)>>,
+    newly_archived: watch::Sender<Vec<Meaning>>,
     pub(crate) history: History,
     /// An earlier life's mark, until the store has met it. What a refused store says must not raise the mark.
     unmet: watch::Sender<Option<Watermark>>,

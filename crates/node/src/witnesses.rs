@@ -15,7 +15,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::IteratorRandom;
-use tensorkeel_catalog::{Catalog, CatalogError, Consultation, Signature};
+use serde::{Deserialize, Serialize};
+use tensorkeel_catalog::{Catalog, CatalogError, Consultation, Matter, Signature};
+use tensorkeel_core::weights::{ModelName, Upload, VersionName};
 use tensorkeel_core::{Error, NodeId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
@@ -34,12 +36,24 @@ const HEAD_START: Duration = Duration::from_millis(100);
 /// No takeover waits for a ward, and the wards of a whole fleet may be slow together.
 const WARD_HEAD_START: Duration = Duration::from_secs(2);
 
+/// How long a publish waits for a second disk to note its name.
+const NAME_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Question {
+    Note(Option<Signature>),
+    ReadModel(ModelName),
+    NoteName(Upload),
+    /// As [`Matter::Alias`]. A callee that knows of a move refuses.
+    Alias(ModelName, VersionName, VersionName, u64),
+}
+
 struct Witnesses {
     me: NodeId,
     directory: Rc<Directory>,
     catalog: Catalog,
-    /// A question may have a write to note. The answer is the latest write that the callee has seen.
-    calls: Rc<Calls<Option<Signature>, Option<Signature>>>,
+    /// The answer is the latest write that the callee has seen.
+    calls: Rc<Calls<Question, Option<Signature>>>,
     /// The panel's last answers. etcd had those, so this node's own requests now demand them.
     confirmed: RefCell<BTreeSet<Signature>>,
 }
@@ -51,11 +65,22 @@ pub(crate) fn start(
     catalog: Catalog,
 ) -> impl Future<Output = ()> {
     let (me, calls, own) = (links.id(), Calls::new(links, Channel::Witnesses), catalog.clone());
-    calls.serve(move |to_note, _| {
+    calls.serve(move |question, _| {
         let catalog = own.clone();
         async move {
-            if let Some(signature) = to_note {
-                catalog.note_here(signature).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+            let failed = |error: CatalogError| Error::Unavailable(error.to_string());
+            match question {
+                Question::Note(None) => {}
+                Question::Note(Some(signature)) => catalog.note_here(signature).await.map_err(failed)?,
+                Question::ReadModel(name) => drop(catalog.model(&name).await.map_err(failed)?),
+                Question::NoteName(upload) => catalog.note_name_here(upload).await.map_err(failed)?,
+                Question::Alias(name, alias, version, generation) => {
+                    drop(timeout_at(Instant::now() + ANSWER_TIMEOUT / 4, catalog.model(&name)).await);
+                    let known = catalog.known_model(&name);
+                    if known.generation > generation && known.aliases.get(&alias) != Some(&version) {
+                        return Err(Error::Conflict("the alias has moved".into()));
+                    }
+                }
             }
             Ok(catalog.latest_write())
         }
@@ -73,29 +98,83 @@ pub(crate) fn start(
 }
 
 impl Witnesses {
-    async fn consult(self: Rc<Self>, Consultation { to_note, outcome }: Consultation) {
-        let seen = self.ask_panel(to_note).await;
-        drop(outcome.send(if to_note.is_some() { Ok(()) } else { self.confirm(seen).await }));
+    async fn consult(self: Rc<Self>, Consultation { matter, outcome }: Consultation) {
+        drop(outcome.send(self.settle(matter).await));
+    }
+
+    async fn settle(&self, matter: Matter) -> Result<(), CatalogError> {
+        match matter {
+            Matter::History => self.confirm(self.ask_panel(None).await).await?,
+            Matter::Write(signature) => drop(self.ask_panel(Some(signature)).await),
+            Matter::Model(name) => {
+                drop(self.ask(&self.reachable_panel(), &Question::ReadModel(name), ANSWER_TIMEOUT).await)
+            }
+            Matter::Name(upload, holders) => {
+                let (question, deadline) = (Question::NoteName(upload), Instant::now() + NAME_TIMEOUT);
+                let mut patience = ANSWER_TIMEOUT;
+                let mut asked = BTreeSet::from_iter(holders.into_iter().take(ASKED_AT_ONCE).chain([self.me]));
+                loop {
+                    let notes = self.ask(&asked, &question, patience).await.iter().flatten().count();
+                    if notes >= 2 {
+                        break;
+                    }
+                    if Instant::now() >= deadline {
+                        return Err(CatalogError::Unavailable(
+                            "no two disks have noted the name in time".into(),
+                        ));
+                    }
+                    asked.extend(self.reachable_panel());
+                    patience = (2 * patience).min(NAME_TIMEOUT / 2);
+                    sleep(GRACE).await;
+                }
+            }
+            Matter::Alias(name, alias, version, generation) => {
+                // A node that is cut off takes all others for dead.
+                let (panel, question) =
+                    (self.panel(|_| true), Question::Alias(name, alias, version, generation));
+                let answers = self.ask(&panel, &question, ANSWER_TIMEOUT).await;
+                if answers.len() <= panel.len() / 2 || answers.iter().any(Result::is_err) {
+                    return Err(CatalogError::Unavailable(
+                        "the other nodes do not confirm the alias either".into(),
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The latest writes that its members have seen.
     async fn ask_panel(&self, to_note: Option<Signature>) -> BTreeSet<Signature> {
-        let (panel, mut deadline, mut seen) = (self.panel(), Instant::now() + ANSWER_TIMEOUT, Vec::new());
-        let mut answers =
-            FuturesUnordered::from_iter(panel.iter().map(|&it| self.calls.call(it, to_note, deadline)));
+        let answers = self.ask(&self.reachable_panel(), &Question::Note(to_note), ANSWER_TIMEOUT).await;
+        answers.into_iter().flatten().flatten().collect()
+    }
+
+    async fn ask(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        question: &Question,
+        patience: Duration,
+    ) -> Vec<Result<Option<Signature>, Error>> {
+        let (mut deadline, mut seen) = (Instant::now() + patience, Vec::new());
+        let mut answers = FuturesUnordered::from_iter(
+            nodes.iter().map(|&it| self.calls.call(it, question.clone(), deadline)),
+        );
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            seen.extend(answer.and_then(Result::ok));
-            if seen.len() > panel.len() / 2 {
+            seen.extend(answer);
+            if seen.iter().flatten().count() > nodes.len() / 2 {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        seen.into_iter().flatten().collect()
+        seen
     }
 
-    fn panel(&self) -> Vec<NodeId> {
+    fn reachable_panel(&self) -> BTreeSet<NodeId> {
+        self.panel(|id| !self.directory.seems_dead(id))
+    }
+
+    fn panel(&self, is_eligible: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
         let machine = self.directory.machine();
-        let members =
-            machine.topology().members().filter(|it| !it.silent && !self.directory.seems_dead(it.id));
+        let members = machine.topology().members().filter(|it| !it.silent && is_eligible(it.id));
         let ranked = BTreeSet::from_iter(members.map(|it| (it.stopping, it.transient, it.id)));
         ranked.into_iter().take(PANEL).map(|(.., id)| id).collect()
     }
@@ -125,7 +204,8 @@ impl Witnesses {
             let Some(signature) = catalog.awaited_note().filter(is_overdue) else { continue };
             let members = Vec::from_iter(directory.machine().topology().members().map(|member| member.id));
             let others = members.into_iter().filter(|&node| node != *me && !directory.seems_dead(node));
-            let ask = |node| calls.call(node, Some(signature), Instant::now() + ANSWER_TIMEOUT);
+            let ask =
+                |node| calls.call(node, Question::Note(Some(signature)), Instant::now() + ANSWER_TIMEOUT);
             let asked = others.choose_multiple(&mut rand::rng(), ASKED_AT_ONCE);
             let answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
             if answers.any(async |answer| matches!(answer, Some(Ok(_)))).await {

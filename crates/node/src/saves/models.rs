@@ -6,7 +6,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tensorkeel_catalog::{Catalog, CatalogError, Shipment};
+use futures::future::OptionFuture;
+use tensorkeel_catalog::{Catalog, CatalogError, Matter, Shipment};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::{
     Located, Model, ModelName, Moment, PlacementGroup, Upload, UploadId, UploadState, VersionName,
@@ -92,7 +93,11 @@ impl Models {
         if edit.apply(&name, &after)?.is_some() || matches!(edit, Edit::Delete(..)) && !is_own {
             return Ok(Response::Generation(after.generation));
         }
-        let noted = timeout_at(deadline, self.note_on_disk((deadline - Instant::now()) / 2)).await;
+        let noted = timeout_at(
+            deadline,
+            self.note_on_disk(Some(Matter::Model(name)), (deadline - Instant::now()) / 2),
+        )
+        .await;
         noted.map_err(|_| Error::Unconfirmed("no node's disk has noted the change in time".into()))??;
         Ok(Response::Done)
     }
@@ -100,10 +105,11 @@ impl Models {
     /// Comes before an acknowledgement, so that some node notices if etcd forgets the change.
     ///
     /// This node's disk also gets the model's record, if it takes that within `patience`.
-    pub(super) async fn note_on_disk(&self, patience: Duration) -> Result<()> {
+    pub(super) async fn note_on_disk(&self, change: Option<Matter>, patience: Duration) -> Result<()> {
+        let elsewhere = OptionFuture::from(change.map(|it| self.catalog.consult(it)));
         let record = tokio::time::timeout(patience.min(RECORD_TIMEOUT), self.catalog.flush_watermark());
-        let (_, noted) = tokio::join!(record, self.catalog.await_note_of_change());
-        noted.map_err(|error| Error::Unconfirmed(error.to_string()))
+        let (_, noted, elsewhere) = tokio::join!(record, self.catalog.await_note_of_change(), elsewhere);
+        noted.and(elsewhere.unwrap_or(Ok(()))).map_err(|error| Error::Unconfirmed(error.to_string()))
     }
 
     pub(super) async fn locate(
@@ -115,6 +121,16 @@ impl Models {
         match self.look_up(name, version, by).await {
             Err(error @ Error::Unavailable(_)) => {
                 let located = self.recall(name, version).ok_or_else(|| error.clone())?;
+                let Located { upload, read_at, .. } = &located;
+                if upload.version != *version {
+                    let alias = Matter::Alias(
+                        name.clone(),
+                        version.clone(),
+                        upload.version.clone(),
+                        read_at.generation,
+                    );
+                    within(by, self.catalog.consult(alias)).await?.map_err(failed)?;
+                }
                 tracing::warn!(model = %name, %version, %error, "answered a lookup from memory");
                 Ok(located)
             }

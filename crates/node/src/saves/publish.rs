@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use tensorkeel_catalog::Shipment;
+use tensorkeel_catalog::{Matter, Shipment};
 use tensorkeel_core::weights::publish::{MAX_WRITERS, Offer, OfferedPatch};
 use tensorkeel_core::weights::{
     Blob, Delta, Manifest, Model, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
@@ -503,8 +503,10 @@ impl<'a> Publish<'a> {
         let model =
             self.saves.models.edit(&upload.model, || Ok(Edit::Commit(upload.clone())), &holders).await?;
         self.saves.models.remember_placement_groups(shipment);
-        self.saves.models.note_on_disk(Duration::MAX).await?;
-        Ok(model.and_then(|model| model.resolve(&upload.version).cloned()))
+        let saved = model.and_then(|model| model.resolve(&upload.version).cloned());
+        let name = saved.clone().map(|saved| Matter::Name(saved, holders.iter().map(|it| it.id).collect()));
+        self.saves.models.note_on_disk(name, Duration::MAX).await?;
+        Ok(saved)
     }
 
     fn hosts(&self) -> Hosts {

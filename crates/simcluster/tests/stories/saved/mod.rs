@@ -1,5 +1,6 @@
 //! Whatever says that weights are saved, lost or safe to remove has just been shown so.
 
+mod aliases;
 mod exits;
 mod holders;
 mod prunes;

@@ -146,3 +146,44 @@ fn no_name_gets_contents_after_a_restore_while_those_that_may_know_it_are_away()
         publish(&sim, others[0], "2", "second").await.map(drop)
     });
 }
+
+#[test]
+fn a_name_that_every_record_had_archived_keeps_its_meaning_after_a_loss_of_etcd() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        let backup = sim.catalog().back_up().await?;
+        for version in ["1", "2", "3"] {
+            publish(&sim, 0, version, "first").await?;
+            sim.client(0).delete_version(MODEL, version).await?;
+        }
+        sim.rest(3).await;
+        sim.running().into_iter().for_each(|host| sim.kill(host));
+        // Another cluster's catalog leaves nothing of this one's.
+        let mut foreign = backup.clone();
+        foreign.census.cluster = tensorkeel_core::ClusterId::first(7);
+        sim.catalog().restore(&foreign, 2, 0).await?;
+
+        restore(&sim, &backup, &[0, 1]).await?;
+
+        let refusal = publish(&sim, 0, "1", "second").await.unwrap_err();
+        assert!(matches!(refusal.downcast()?, Error::Conflict(_)));
+        publish(&sim, 0, "1", "first").await.map(drop)
+    });
+}
+
+#[test]
+fn a_name_outlasts_a_crash_just_after_its_publish_and_the_loss_of_the_publishers_host() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        let backup = sim.catalog().back_up().await?;
+        (1..4).for_each(|host| sim.delay_etcd(host, Duration::from_millis(20)));
+        publish(&sim, 0, "1", "first").await?;
+        (0..4).for_each(|host| sim.lose_power(host));
+
+        restore(&sim, &backup, &[1, 2, 3]).await?;
+
+        let refusal = publish(&sim, 1, "1", "second").await.unwrap_err();
+        assert!(matches!(refusal.downcast()?, Error::Conflict(_)));
+        Ok(())
+    });
+}
