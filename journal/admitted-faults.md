@@ -179,7 +179,7 @@ Each is described as it was then, and some rows overlap.
 | racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | not yet tried |  |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
 | node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | not yet tried | In one try the restore refused, since nodes still listened. A node that it cannot reach is not tried |
-| loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | fixed | [For aliases](bugs/loaders-accept-stale-weights.md). A version that is named itself still opens, marked `stale` |
+| loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | open | `loaders-accept-stale-weights`, [fixed in part](bugs/loaders-accept-stale-weights.md). A version that is named itself still opens, marked `stale` |
 | expiry-loses-sessions | An outage of several racks for over an hour expires their hosts, and loses sessions whose drives are intact | not yet tried |  |
 | autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | not yet tried |  |
 | lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | not yet tried |  |

@@ -1,10 +1,10 @@
-"""While its host is cut off, a checkout of an alias succeeds with a version that the alias has left.
+"""Without etcd, a checkout of an alias gives a version that it has left, if most hosts missed the move.
 
-The move of the alias was acknowledged before. Cause: the answer is marked `stale`, and the loaders only warn.
-In the control nothing is cut.
+Cause: a move is acknowledged although most witnesses are silent, and those later confirm the former version.
+The answer is marked `stale`, and the loaders only warn. In the control only etcd fails.
 """
 
-# Seconds: 5
+# Seconds: 10
 # Needs: nothing
 
 import os
@@ -22,7 +22,7 @@ from scene import (
 
 
 def main():
-    with local_cluster(4, "16MiB") as cluster, tempfile.TemporaryDirectory() as home:
+    with local_cluster(5, "16MiB") as cluster, tempfile.TemporaryDirectory() as home:
         variables = os.environ | {"TENSORKEEL_SOCKET": str(cluster.socket(3)), "XDG_CACHE_HOME": home}
 
         def checked_out():
@@ -36,8 +36,9 @@ def main():
         trainer.alias("policy", "live", "1")
         require(checked_out() == "1", "the first checkout failed")
         if not IS_CONTROL:
-            cluster.isolate(3)
+            cluster.partition([0], [1, 2, 3, 4])
         trainer.alias("policy", "live", "2")
+        cluster.metadata.kill()
         found = checked_out()
     print(f"the alias names version 2, and the checkout gave {found}")
     return int(found == "1")

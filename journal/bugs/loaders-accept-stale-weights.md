@@ -14,4 +14,4 @@
 
 **Wrong guesses.** Refusing every stale alias. `latest` is the default, so no such engine could restart while etcd was down.
 
-**Left.** By reading: a move is acknowledged even while most of the panel are silent. If etcd and all who know of the move then fall silent as those return, the former version is given, marked `stale`. That is the cause of [`etcd-rollback-without-witness`](etcd-rollback-without-witness.md).
+**Left,** as a known issue: a move is acknowledged even while most of the panel are silent. If etcd and all who know of the move then fall silent as those return, the former version is given, marked `stale`. That is the cause of [`etcd-rollback-without-witness`](etcd-rollback-without-witness.md).
