@@ -1,7 +1,7 @@
 import tensorkeel as tk
 
 
-def test_a_start_hides_the_files_that_an_earlier_release_left_readable():
+def test_a_start_hides_the_files_that_an_earlier_release_left_readable() -> None:
     with tk.LocalCluster(3) as cluster:
         cluster.connect(0).publish("model", "1", {"weights": b"1"})
         cluster.stop()

@@ -3,23 +3,29 @@
 import contextlib
 import http.server
 import json
-import os
-import shutil
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
-
 import tensorkeel as tk
 
-BINARY = shutil.which("tensorkeel", path=os.path.dirname(sys.executable))
+BINARY = str(Path(sys.executable).with_name("tensorkeel"))
 TAINT = [{"key": "ToBeDeletedByClusterAutoscaler"}]
 
 
+class Server(http.server.HTTPServer):
+    taints: dict[str, object]
+    looks: int
+
+
 class Api(http.server.BaseHTTPRequestHandler):
-    def do_GET(self):
+    server: Server
+
+    def do_GET(self) -> None:
         taints = dict(self.server.taints)
         nodes = [{"metadata": {"name": name}, "spec": {"taints": it}} for name, it in taints.items()]
         self.server.looks += 1
@@ -27,32 +33,32 @@ class Api(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(json.dumps({"items": nodes}).encode())
 
-    def log_message(self, *_):
+    def log_message(self, format: str, *args: object) -> None:
         pass
 
 
-def until(condition):
+def until(condition: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 50
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.05)
 
 
-def command(cluster, *words):
+def command(cluster: tk.LocalCluster, *words: str) -> bytes:
     return subprocess.check_output([BINARY, *words, "--json", "--socket", cluster.socket(0)])
 
 
-def drained(cluster):
+def drained(cluster: tk.LocalCluster) -> list[str]:
     return [it["name"] for it in json.loads(command(cluster, "status"))["members"] if it["draining"]]
 
 
 @contextlib.contextmanager
-def controller(cluster, account, taints):
-    with http.server.HTTPServer(("127.0.0.1", 0), Api) as api:
+def controller(cluster: tk.LocalCluster, account: Path, taints: dict[str, object]) -> Iterator[Server]:
+    with Server(("127.0.0.1", 0), Api) as api:
         api.taints, api.looks = taints, 0
         threading.Thread(target=api.serve_forever, daemon=True).start()
         line = [BINARY, "kubernetes", "machines", f"--server=http://127.0.0.1:{api.server_port}"]
-        line += ["--interval=100ms", "--account", account, "--socket", cluster.socket(0)]
+        line += ["--interval=100ms", f"--account={account}", f"--socket={cluster.socket(0)}"]
         with subprocess.Popen([*line, "--etcd-endpoints", cluster.metadata.endpoints[0]]) as process:
             try:
                 yield api
@@ -62,19 +68,19 @@ def controller(cluster, account, taints):
 
 
 @pytest.fixture
-def account(tmp_path):
+def account(tmp_path: Path) -> Path:
     subprocess.run([BINARY, "certs", tmp_path / "account"], check=True)
     (tmp_path / "account/token").write_text("dummy")
     return tmp_path / "account"
 
 
 @pytest.fixture
-def cluster():
+def cluster() -> Iterator[tk.LocalCluster]:
     with tk.LocalCluster(4) as cluster:
         yield cluster
 
 
-def test_a_controller_undoes_the_drain_of_its_predecessor(cluster, account):
+def test_a_controller_undoes_the_drain_of_its_predecessor(cluster: tk.LocalCluster, account: Path) -> None:
     with controller(cluster, account, {"host-3": TAINT}):
         until(lambda: drained(cluster) == ["host-3"])
 
@@ -83,7 +89,7 @@ def test_a_controller_undoes_the_drain_of_its_predecessor(cluster, account):
 
 
 @pytest.mark.parametrize("made", ["before", "during"])
-def test_an_operators_drain_outlasts_a_taint(cluster, account, made):
+def test_an_operators_drain_outlasts_a_taint(cluster: tk.LocalCluster, account: Path, made: str) -> None:
     if made == "before":
         command(cluster, "drain", "host-3")
     with controller(cluster, account, {"host-3": TAINT}) as api:
