@@ -1,16 +1,17 @@
 """Without etcd, a checkout of an alias gives a version that it has left, if most hosts missed the move.
 
 Cause: a move is acknowledged although most witnesses are silent, and those later confirm the former version.
-The answer is marked `stale`, and the loaders only warn. In the control only etcd fails.
+The answer is marked `stale`, and the loaders only warn. In the control no host is cut off.
 """
 
-# Seconds: 10
+# Seconds: 20
 # Needs: nothing
 
 import os
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from scene import (
@@ -35,10 +36,15 @@ def main():
             trainer.publish("policy", version, {"config.json": version.encode()})
         trainer.alias("policy", "live", "1")
         require(checked_out() == "1", "the first checkout failed")
+        away = (1, 2, 3, 4)
         if not IS_CONTROL:
-            cluster.partition([0], [1, 2, 3, 4])
+            for host in away:
+                cluster.isolate(host)
         trainer.alias("policy", "live", "2")
         cluster.metadata.kill()
+        cluster.kill(0)
+        cluster.heal()
+        time.sleep(5)
         found = checked_out()
     print(f"the alias names version 2, and the checkout gave {found}")
     return int(found == "1")

@@ -13,3 +13,5 @@
 **Cost.** Each publish waits for two more disks, and leaves about 100 bytes on each for ever.
 
 **Wrong guesses.** That a holder could read the name from etcd. One that is cut off from etcd must still serve a publish.
+
+**Left.** Always to require two disks refused publishes beside two failing ones, which two tests forbid. So one is enough if all the others answer that they fail. Its loss is then a case of `etcd-rollback-without-witness`.

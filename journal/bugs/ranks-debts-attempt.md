@@ -8,3 +8,5 @@
 Three tests were also made weaker, since they require a late rank's lone repeat to hit.
 
 **What it would leave,** by reading. One lone search for the same keys looks like a finished round, and a rank can lag two calls across a joint write.
+
+An independent tester (a model) also made it mix versions: `Agreement::note_write` forgets a turn's tally at any joint append, even one that is refused with `Moved`.

@@ -6,8 +6,10 @@
 
 **Cause.** `Memory::limit_bytes` looked for the namespace's quota, and so never found a tenant's.
 
-**Fix.** It takes the tenant's whole quota, to which a share can grow.
+**Fix.** In part: it takes the tenant's whole quota.
 
 **Test.** `a_resolve_beyond_a_tenants_quota_gives_the_prefix_that_fits` in `crates/simcluster/tests/stories/shares.rs`.
 
 **Cost.** None.
+
+**Wrong guesses.** That a share can always grow to the whole quota. It cannot while the tenant has idle blocks on another host, as an independent tester (a model) showed. That is the known issue `tenant-on-two-hosts-is-full-for-ever`.

@@ -114,8 +114,11 @@ impl Witnesses {
                 let mut patience = ANSWER_TIMEOUT;
                 let mut asked = BTreeSet::from_iter(holders.into_iter().take(ASKED_AT_ONCE).chain([self.me]));
                 loop {
-                    let notes = self.ask(&asked, &question, patience).await.iter().flatten().count();
-                    if notes >= 2 {
+                    let answers = self.ask(&asked, &question, patience).await;
+                    asked.extend(self.reachable_panel());
+                    // One disk is enough only if all the others have said that they fail.
+                    let needed = if answers.len() == asked.len() { 1 } else { 2 };
+                    if answers.iter().flatten().count() >= needed {
                         break;
                     }
                     if Instant::now() >= deadline {
@@ -123,7 +126,6 @@ impl Witnesses {
                             "no two disks have noted the name in time".into(),
                         ));
                     }
-                    asked.extend(self.reachable_panel());
                     patience = (2 * patience).min(NAME_TIMEOUT / 2);
                     sleep(GRACE).await;
                 }

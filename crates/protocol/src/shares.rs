@@ -28,16 +28,25 @@ pub struct Usage {
 ///
 /// What others merely want costs it nothing: only what they have taken makes it evict.
 /// Its past needs, with room for a turn that has grown since, claim only what nobody holds.
+/// If they are all that it reports, it has the equal part of a node that reports nothing.
 pub fn of_memory(quota: u64, own: Usage, all: Usage, peak: u64, nodes: u64) -> u64 {
     let by_demand = share(quota, own.wanted as u64, all.wanted, nodes);
     let by_holding = (u128::from(quota) * own.held).checked_div(all.held).unwrap_or(0) as u64;
     let unheld = u128::from(quota).saturating_sub(all.held - own.held) as u64;
-    by_demand.max(by_holding).max(unheld.min(peak.saturating_mul(2)))
+    let at_first = if own.wanted == 0 && peak > 0 { quota / nodes } else { 0 };
+    by_demand.max(at_first).max(by_holding).max(unheld.min(peak.saturating_mul(2)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn past_needs_do_not_cost_an_empty_node_its_equal_part() {
+        let (own, all) = (Usage { wanted: 0, held: 0 }, Usage { wanted: 48, held: 48 });
+
+        assert_eq!(of_memory(48, own, all, 1, 3), 16);
+    }
 
     #[test]
     fn in_every_small_cluster_what_fits_the_quota_fits_the_share() {
