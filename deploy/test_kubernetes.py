@@ -19,7 +19,8 @@ CHART = Path(__file__).parent / "helm/tensorkeel"
 BINARY = os.environ.get("TENSORKEEL_BINARY", "tensorkeel")
 VALUES = (
     "picker.engines.service=vllm,picker.engines.namespace=default,picker.engines.port=http,"
-    "node.cacheDirs={/nvme0,/nvme1},node.settings.cache_disk=14TB,monitoring.enabled=true"
+    "node.cacheDirs={/nvme0,/nvme1},node.settings.cache_disk=14TB,monitoring.enabled=true,"
+    "node.settings.etcd_prefix=/serving"
 )
 APPS = "/apis/apps/v1/namespaces/tk"
 
@@ -115,6 +116,12 @@ def kubernetes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Kubernetes]
         install = ["install", "tk", CHART, "--namespace=tk", "--create-namespace", f"--set={VALUES}"]
         run("helm", *install, "--kubeconfig=/dev/null", *access)
         yield api
+
+
+def test_the_controller_gets_the_nodes_prefix_in_etcd(kubernetes: Kubernetes) -> None:
+    (container,) = kubernetes.call(f"{APPS}/deployments/machines")["spec"]["template"]["spec"]["containers"]
+
+    assert {"name": "TENSORKEEL_ETCD_PREFIX", "value": "/serving"} in container["env"]
 
 
 def test_a_node_takes_the_charts_settings_and_the_alerts_are_loaded(

@@ -77,6 +77,10 @@ async fn an_etcd_member_that_rejoins_keeps_its_old_data_aside_and_votes_again() 
     ];
     assert!(error_of(&rejoin).await?.contains("stop it first"));
     etcd.kill(Members::One(1)).await?;
+    let (_, healthy) = etcd.peer_url_and_dir(0)?;
+    let elsewhere = rejoin.map(|it| if it == dir { healthy.to_str().unwrap() } else { it });
+    assert!(error_of(&elsewhere).await?.contains("an etcd is running"));
+    assert!(healthy.join("member").exists());
 
     let mut command = tensorkeel(&rejoin).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let mut advice = BufReader::new(command.stderr.take().unwrap()).lines();

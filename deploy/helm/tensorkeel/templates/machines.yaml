@@ -20,6 +20,9 @@ spec:
           env:
             - {name: TENSORKEEL_ETCD_ENDPOINTS, value: {{ include "etcd.endpoints" . | quote }}}
             - {name: TENSORKEEL_ETCD_CERTS, value: /etc/tensorkeel-certs}
+            {{- with .Values.node.settings.etcd_prefix }}
+            - {name: TENSORKEEL_ETCD_PREFIX, value: {{ quote . }}}
+            {{- end }}
           {{ include "confined" . }}
           volumeMounts:
             - {name: certs, mountPath: /etc/tensorkeel-certs, readOnly: true}

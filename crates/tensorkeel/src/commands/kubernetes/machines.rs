@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
+use tensorkeel_catalog::Catalog;
 use tensorkeel_core::Member;
 use tracing::{info, warn};
 
@@ -68,6 +69,14 @@ pub(super) async fn rack(api: &Api, name: &str, labels: &[String]) -> anyhow::Re
     Ok(labels.iter().find_map(|label| node.metadata.labels.get(label).cloned()))
 }
 
+/// In another cluster's records, every change would seem to be made already.
+async fn catalog_of(args: &Args, member: &Member) -> anyhow::Result<Catalog> {
+    let catalog = args.catalog.connect()?;
+    let is_listed = catalog.member(&member.name).await?.is_some();
+    ensure!(is_listed, "etcd does not list it: check --etcd-endpoints and --etcd-prefix");
+    Ok(catalog)
+}
+
 pub(super) async fn reconcile(args: &Args, api: &Api) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
     let members = client.map().await?.members;
@@ -81,7 +90,7 @@ pub(super) async fn reconcile(args: &Args, api: &Api) -> anyhow::Result<()> {
                 "it is tainted as out of service, but still listens"
             );
             // The members were read before the taint, so a life that began after its removal is spared.
-            if args.catalog.connect()?.forget(member).await? {
+            if catalog_of(args, member).await?.forget(member).await? {
                 info!(member = %member.name, "forgot a machine that is out of service");
             }
             return Ok(());
@@ -90,7 +99,7 @@ pub(super) async fn reconcile(args: &Args, api: &Api) -> anyhow::Result<()> {
             node.metadata.deletion_timestamp.is_some() || args.drain_taints.iter().any(|it| node.has(it));
         // One that only stops drains too, but not in its next life.
         let is_drained = member.draining && !member.stopping;
-        if draining != is_drained && args.catalog.connect()?.follow_taint(member, draining).await? {
+        if draining != is_drained && catalog_of(args, member).await?.follow_taint(member, draining).await? {
             info!(member = %member.name, draining, "followed its machine's taints");
         }
         anyhow::Ok(())

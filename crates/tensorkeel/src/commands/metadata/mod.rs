@@ -3,6 +3,7 @@
 mod backup;
 
 use std::fmt;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -66,6 +67,7 @@ async fn rejoin(args: Rejoin, output: Output) -> anyhow::Result<()> {
     // A running member would count toward the quorum that is meant to replace it.
     let address = peer_url.split_once("://").map_or(&*peer_url, |(_, address)| address);
     ensure!(!is_listening(address).await, "{name} still listens at {peer_url}: stop it first");
+    ensure!(!is_in_use(&data_dir)?, "an etcd is running on {}: use {name}'s machine", data_dir.display());
 
     let (endpoints, credentials) = etcd.find()?;
     let quorum = Quorum::connect(&endpoints, credentials.as_ref())?;
@@ -79,6 +81,13 @@ async fn rejoin(args: Rejoin, output: Output) -> anyhow::Result<()> {
     quorum.promote(&peer_url, timeout).await.context("it has not caught up, and has no vote")?;
     output.print(&Report { rejoined: name, initial_cluster, old_data });
     Ok(())
+}
+
+/// A running etcd keeps its database locked.
+fn is_in_use(data_dir: &Path) -> std::io::Result<bool> {
+    let database = data_dir.join("member/snap/db");
+    Ok(database.try_exists()?
+        && matches!(File::open(database)?.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 /// Renames etcd's `member` directory within `data_dir`, which may itself be a mount point.
