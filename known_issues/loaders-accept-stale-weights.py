@@ -1,10 +1,11 @@
-"""Without etcd, a checkout of an alias gives a version that it has left, if most hosts missed the move.
+"""Without etcd, a checkout of an alias gives a version that it has left, if hosts joined during a cut.
 
-Cause: a move is acknowledged although most witnesses are silent, and those later confirm the former version.
+Cause: a move needs half of the present members. Those that are cut off go by the earlier members, of whom
+they are most, and confirm the former version to each other.
 The answer is marked `stale`, and the loaders only warn. In the control no host is cut off.
 """
 
-# Seconds: 20
+# Seconds: 40
 # Needs: nothing
 
 import os
@@ -12,8 +13,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
+import tensorkeel as tk
 from scene import (
     IS_CONTROL,
     exit_with,
@@ -23,8 +26,8 @@ from scene import (
 
 
 def main():
-    with local_cluster(5, "16MiB") as cluster, tempfile.TemporaryDirectory() as home:
-        variables = os.environ | {"TENSORKEEL_SOCKET": str(cluster.socket(3)), "XDG_CACHE_HOME": home}
+    with local_cluster(3, "16MiB") as cluster, tempfile.TemporaryDirectory() as home:
+        variables = os.environ | {"TENSORKEEL_SOCKET": str(cluster.socket(2)), "XDG_CACHE_HOME": home}
 
         def checked_out():
             line = [Path(sys.executable).with_name("tensorkeel-checkout"), "policy@live"]
@@ -36,13 +39,15 @@ def main():
             trainer.publish("policy", version, {"config.json": version.encode()})
         trainer.alias("policy", "live", "1")
         require(checked_out() == "1", "the first checkout failed")
-        away = (1, 2, 3, 4)
-        if not IS_CONTROL:
-            for host in away:
-                cluster.isolate(host)
+        away = () if IS_CONTROL else (1, 2)
+        for host in away:
+            cluster.isolate(host)
+        with suppress(tk.Error):  # It is not ready while those hosts have its shards.
+            cluster.add_host(timeout=10)
         trainer.alias("policy", "live", "2")
         cluster.metadata.kill()
-        cluster.kill(0)
+        for host in 0, 3:
+            cluster.kill(host)
         cluster.heal()
         time.sleep(5)
         found = checked_out()

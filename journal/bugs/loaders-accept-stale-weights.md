@@ -14,6 +14,4 @@
 
 **Wrong guesses.** Refusing every stale alias. `latest` is the default, so no such engine could restart while etcd was down.
 
-**Left,** as a known issue: a move is acknowledged even while most of the panel are silent. If etcd and all who know of the move then fall silent as those return, the former version is given, marked `stale`. That is the cause of [`etcd-rollback-without-witness`](etcd-rollback-without-witness.md).
-
-On a busy machine, one of four runs also gave the former version when etcd alone was killed just after the move. That is not traced. A node goes by the first majority that answers, and the move waits only a second for the witnesses.
+**Left,** as a known issue: hosts that are cut off go by the members that they knew. If others join meanwhile, the two sides' panels need not share a host. See also [the move that nobody had witnessed](alias-move-is-acknowledged-unwitnessed.md).

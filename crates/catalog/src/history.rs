@@ -58,6 +58,8 @@ pub enum Matter {
     Write(Signature),
     /// They should read this model's record.
     Model(ModelName),
+    /// At least half must read this model's record, in which an alias has moved. It waits for as long as the caller does.
+    Move(ModelName),
     /// Two disks must note the name of this saved version. These holders are asked first.
     Name(Upload, Vec<NodeId>),
     /// Most must answer, and none may know that this alias has left that version since that generation.

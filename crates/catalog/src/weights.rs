@@ -32,6 +32,8 @@ pub struct Shipment {
     pub upload: Upload,
     /// In the order of their ids. A tombstone has none.
     pub placement_groups: Vec<PlacementGroup>,
+    /// While the upload is open, this rises with every write to any of them, and while a publish is at work. Then it is zero.
+    pub revision: i64,
 }
 
 /// A reason to read uploads again. It proves nothing.
@@ -69,8 +71,10 @@ impl Catalog {
         else {
             return Ok(None);
         };
+        let (revision, upload) = (upload.mod_revision, decode::<Upload>(upload)?);
         Ok(Some(Shipment {
-            upload: decode(upload)?,
+            revision: if upload.state == UploadState::Open { revision } else { 0 },
+            upload,
             placement_groups: placement_groups.iter().map(decode).collect::<Result<_>>()?,
         }))
     }
@@ -94,7 +98,7 @@ impl Catalog {
                 None => decode_model(record)?.versions.into_values().collect(),
             };
             for upload in uploads.into_iter().filter(|upload| upload.state == UploadState::Saved) {
-                shipments.insert(upload.id, Shipment { upload, placement_groups: Vec::new() });
+                shipments.insert(upload.id, Shipment { upload, placement_groups: Vec::new(), revision: 0 });
             }
         }
         for record in under(&records, placement_groups) {
@@ -242,6 +246,13 @@ impl Catalog {
         let record = self.transact(vec![swap.into(), Op::get(key)]).await?.records.pop();
         // The record tells, not the comparison: a repeat of this very request may have won.
         Ok(record.as_ref().map(decode).transpose()? == Some(after))
+    }
+
+    /// Raises the [revision](Shipment::revision) of `upload`, if its record is as given.
+    pub async fn touch_upload(&self, upload: &Upload) -> Result<()> {
+        let (key, record) = (self.keys.upload(upload.id), encode(upload));
+        let touch = Txn::when([Compare::value(key.clone(), record.clone())], [Op::put(key, record)], []);
+        self.transact(vec![touch.into()]).await.map(drop)
     }
 
     /// Tells of every change to any upload, through any outage of the store. The stream never ends.

@@ -2,7 +2,7 @@
 //!
 //! Every node picks the same few members as its *panel*. Those note a change before it is acknowledged, and say what they
 //! have seen before a version is denied or its name gets contents. Any two majorities of a panel share a member.
-//! A call goes on without a majority that stays silent, since a publish needs only two hosts.
+//! A call goes on without a majority that stays silent, since a publish needs only two hosts. An alias's move does not.
 //!
 //! Besides, no token is used and no change acknowledged before some disk has noted it. Any member stands in for this
 //! node's own disk there, so a host whose disk is slow or has failed still takes part.
@@ -18,7 +18,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::{Catalog, CatalogError, Consultation, Matter, Signature};
 use tensorkeel_core::weights::{ModelName, Upload, VersionName};
-use tensorkeel_core::{Error, NodeId};
+use tensorkeel_core::{Error, Member, NodeId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -98,8 +98,12 @@ pub(crate) fn start(
 }
 
 impl Witnesses {
-    async fn consult(self: Rc<Self>, Consultation { matter, outcome }: Consultation) {
-        drop(outcome.send(self.settle(matter).await));
+    async fn consult(self: Rc<Self>, Consultation { matter, mut outcome }: Consultation) {
+        let is_open_ended = matches!(matter, Matter::Move(_));
+        tokio::select! {
+            settled = self.settle(matter) => drop(outcome.send(settled)),
+            () = outcome.closed(), if is_open_ended => {}
+        }
     }
 
     async fn settle(&self, matter: Matter) -> Result<(), CatalogError> {
@@ -109,6 +113,7 @@ impl Witnesses {
             Matter::Model(name) => {
                 drop(self.ask(&self.reachable_panel(), &Question::ReadModel(name), ANSWER_TIMEOUT).await)
             }
+            Matter::Move(name) => self.inform_jury(Question::ReadModel(name)).await,
             Matter::Name(upload, holders) => {
                 let (question, deadline) = (Question::NoteName(upload), Instant::now() + NAME_TIMEOUT);
                 let mut patience = ANSWER_TIMEOUT;
@@ -131,11 +136,9 @@ impl Witnesses {
                 }
             }
             Matter::Alias(name, alias, version, generation) => {
-                // A node that is cut off takes all others for dead.
-                let (panel, question) =
-                    (self.panel(|_| true), Question::Alias(name, alias, version, generation));
-                let answers = self.ask(&panel, &question, ANSWER_TIMEOUT).await;
-                if answers.len() <= panel.len() / 2 || answers.iter().any(Result::is_err) {
+                let (jury, question) = (self.jury(), Question::Alias(name, alias, version, generation));
+                let answers = self.ask(&jury, &question, ANSWER_TIMEOUT).await;
+                if answers.len() <= jury.len() / 2 || answers.iter().any(Result::is_err) {
                     return Err(CatalogError::Unavailable(
                         "the other nodes do not confirm the alias either".into(),
                     ));
@@ -143,6 +146,25 @@ impl Witnesses {
             }
         }
         Ok(())
+    }
+
+    /// Returns once those who have not answered are no majority, and so cannot confirm an alias's former version.
+    async fn inform_jury(&self, question: Question) {
+        let mut informed = BTreeSet::new();
+        loop {
+            let (jury, deadline) = (self.jury(), Instant::now() + ANSWER_TIMEOUT);
+            let ask =
+                async |node| self.calls.call(node, question.clone(), deadline).await?.ok().map(|_| node);
+            let mut answers = FuturesUnordered::from_iter((&jury - &informed).into_iter().map(ask));
+            loop {
+                if jury.difference(&informed).count() <= jury.len() / 2 {
+                    return;
+                }
+                let Some(answer) = answers.next().await else { break };
+                informed.extend(answer);
+            }
+            sleep(GRACE).await;
+        }
     }
 
     /// The latest writes that its members have seen.
@@ -171,12 +193,18 @@ impl Witnesses {
     }
 
     fn reachable_panel(&self) -> BTreeSet<NodeId> {
-        self.panel(|id| !self.directory.seems_dead(id))
+        self.panel(|it| !it.silent && !self.directory.seems_dead(it.id))
     }
 
-    fn panel(&self, is_eligible: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
+    /// The panel for aliases. Silence takes nobody off it, so both sides of a cut have the same.
+    /// It has no host that has said that it goes, or that it may.
+    fn jury(&self) -> BTreeSet<NodeId> {
+        self.panel(|it| !it.stopping && !it.ending && !it.transient)
+    }
+
+    fn panel(&self, is_eligible: impl Fn(&Member) -> bool) -> BTreeSet<NodeId> {
         let machine = self.directory.machine();
-        let members = machine.topology().members().filter(|it| !it.silent && is_eligible(it.id));
+        let members = machine.topology().members().filter(|it| is_eligible(it));
         let ranked = BTreeSet::from_iter(members.map(|it| (it.stopping, it.transient, it.id)));
         ranked.into_iter().take(PANEL).map(|(.., id)| id).collect()
     }

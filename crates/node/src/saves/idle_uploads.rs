@@ -30,8 +30,7 @@ pub(super) struct IdleUploads {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Idleness {
-    /// The stamps of its placement groups together. Any progress changes them.
-    stamps: u64,
+    revision: i64,
     lasted: Duration,
 }
 
@@ -46,12 +45,11 @@ impl IdleUploads {
     }
 
     /// Takes in a reading of an upload's records.
-    pub(super) fn note(&mut self, Shipment { upload, placement_groups }: &Shipment) {
-        let stamps = placement_groups.iter().fold(0, |all, placement_group| all ^ placement_group.stamp);
+    pub(super) fn note(&mut self, &Shipment { ref upload, revision, .. }: &Shipment) {
         if upload.state != UploadState::Open {
             self.uploads.remove(&upload.id.0);
-        } else if self.uploads.get(&upload.id.0).is_none_or(|(known, _)| known.stamps != stamps) {
-            self.uploads.insert(upload.id.0, (Idleness { stamps, lasted: Duration::ZERO }, Instant::now()));
+        } else if self.uploads.get(&upload.id.0).is_none_or(|(known, _)| known.revision != revision) {
+            self.uploads.insert(upload.id.0, (Idleness { revision, lasted: Duration::ZERO }, Instant::now()));
         }
     }
 

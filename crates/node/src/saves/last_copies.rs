@@ -306,7 +306,7 @@ impl LastCopies {
         let (id, models) = (order.placement_group, &self.saves.models);
         for _ in (0..RACES).take_while(|_| !self.is_etcd_down.get()) {
             let shipment = models.shipment(id.upload).await?;
-            let Some(Shipment { upload, placement_groups }) = shipment else { break };
+            let Some(Shipment { upload, placement_groups, .. }) = shipment else { break };
             let record = placement_groups.iter().find(|it| it.id == id && upload.state == UploadState::Saved);
             let Some(record) = record.filter(|it| it.holders.iter().all(|it| it.key != receiver.key)) else {
                 break;

@@ -83,6 +83,7 @@ pub(crate) struct Saves {
     /// How many shards without a record have too few copies.
     short_unrecorded_shards: Cell<u64>,
     is_handing_over: Cell<bool>,
+    abandon_after: Duration,
 }
 
 impl Saves {
@@ -119,6 +120,7 @@ impl Saves {
             tallied: RefCell::new(tallied),
             short_unrecorded_shards: Cell::new(0),
             is_handing_over: Cell::new(false),
+            abandon_after: config.upkeep.abandon_after,
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));

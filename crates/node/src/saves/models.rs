@@ -93,12 +93,17 @@ impl Models {
         if edit.apply(&name, &after)?.is_some() || matches!(edit, Edit::Delete(..)) && !is_own {
             return Ok(Response::Generation(after.generation));
         }
-        let noted = timeout_at(
-            deadline,
-            self.note_on_disk(Some(Matter::Model(name)), (deadline - Instant::now()) / 2),
-        )
-        .await;
+        let noting = self.note_on_disk(Some(Matter::Model(name.clone())), (deadline - Instant::now()) / 2);
+        let noted = timeout_at(deadline, noting).await;
         noted.map_err(|_| Error::Unconfirmed("no node's disk has noted the change in time".into()))??;
+        if matches!(edit, Edit::Alias { .. }) {
+            let told = timeout_at(deadline, self.catalog.consult(Matter::Move(name))).await;
+            told.ok().and_then(Result::ok).ok_or_else(|| {
+                Error::Unconfirmed(
+                    "etcd has the change, but most nodes have not heard of it: start or forget them".into(),
+                )
+            })?;
+        }
         Ok(Response::Done)
     }
 
@@ -213,7 +218,7 @@ impl Models {
     }
 
     /// Keeps the placement groups of a version for lookups, until its model is next seen without it.
-    pub(super) fn remember_placement_groups(&self, Shipment { upload, placement_groups }: &Shipment) {
+    pub(super) fn remember_placement_groups(&self, Shipment { upload, placement_groups, .. }: &Shipment) {
         self.known
             .borrow_mut()
             .entry(upload.model.clone())
@@ -227,7 +232,7 @@ impl Models {
         self.known.borrow().values().find_map(|known| {
             let placement_groups = known.placement_groups.get(&id)?.clone();
             let upload = known.model.versions.values().find(|upload| upload.id == id)?.clone();
-            Some(Shipment { upload, placement_groups })
+            Some(Shipment { upload, placement_groups, revision: 0 })
         })
     }
 

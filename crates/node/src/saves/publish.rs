@@ -47,6 +47,8 @@ const MAX_ROUNDS: usize = 64;
 const SETBACK_PAUSE: Duration = Duration::from_millis(100);
 /// All the writers of a version that wait for the last one read its records once in this time.
 const WAITING_PAUSE: Duration = Duration::from_millis(10);
+/// Another node may have a shorter `abandon_after` than this one.
+const LONGEST_HEARTBEAT: Duration = Duration::from_secs(30);
 
 /// Bounds the publishers that are at work, and the writers that may be waiting for others.
 #[derive(Clone)]
@@ -238,6 +240,17 @@ impl<'a> Publish<'a> {
         tokio::select! {
             saved = self.save_all(seats) => saved.inspect(|upload| audience.announce(upload.clone())),
             never = self.previews.follow(audience, &self.upload) => never,
+            never = self.keep_alive() => never,
+        }
+    }
+
+    /// Keeps the upload from seeming abandoned. One shard may take longer than `abandon_after`.
+    async fn keep_alive(&self) -> ! {
+        loop {
+            tokio::time::sleep(LONGEST_HEARTBEAT.min(self.saves.abandon_after / 4)).await;
+            if self.upload.state == UploadState::Open && !self.feed.has_left() {
+                drop(self.saves.models.catalog.touch_upload(&self.upload).await);
+            }
         }
     }
 
@@ -294,7 +307,11 @@ impl<'a> Publish<'a> {
     }
 
     /// Its own placement groups that are missing, that this publish has not yet verified, or that have lost a copy.
-    fn outstanding(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> Vec<Planned> {
+    fn outstanding(
+        &self,
+        Shipment { upload, placement_groups, .. }: &Shipment,
+        hosts: &Hosts,
+    ) -> Vec<Planned> {
         let (me, verified) = (self.saves.replica_writer.me.key, self.verified.borrow());
         let is_short = |it: &PlacementGroup| hosts.counted(it).len() < hosts.copies();
         let doubtful = |it: &&PlacementGroup| !verified.contains(&it.id) || is_short(it);
@@ -458,7 +475,7 @@ impl<'a> Publish<'a> {
     }
 
     /// Whether every holder that counts shows all its files now, and stays.
-    async fn prove(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> bool {
+    async fn prove(&self, Shipment { upload, placement_groups, .. }: &Shipment, hosts: &Hosts) -> bool {
         let mut asked = BTreeMap::<_, (&Member, Vec<_>)>::new();
         for placement_group in placement_groups {
             let files = placement_group.files().chain([upload.manifest]).collect();

@@ -375,7 +375,7 @@ impl Repairer {
 
     /// The upload of `placement_group` unless it is unknown or deleted, and the placement group's record if it has one.
     fn records(&self, placement_group: PlacementGroupId) -> Option<(&Upload, Option<&PlacementGroup>)> {
-        let Shipment { upload, placement_groups } =
+        let Shipment { upload, placement_groups, .. } =
             self.uploads.get(&placement_group.upload)?.shipment.as_ref()?;
         (upload.state != UploadState::Deleted)
             .then(|| (upload, placement_groups.iter().find(|it| it.id == placement_group)))

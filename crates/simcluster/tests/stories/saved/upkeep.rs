@@ -48,3 +48,11 @@ fn a_full_disk_keeps_no_withdrawn_version_in_memory_and_confirms_no_withdrawal()
         Ok(())
     });
 }
+
+#[test]
+fn a_publish_that_is_still_sending_is_not_abandoned() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--abandon-after=5s").arg("--link-rate=1MiB")).await;
+        publish(&sim, 1, "1", &"x".repeat(20 << 20)).await.map(drop)
+    });
+}
