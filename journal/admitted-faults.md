@@ -5,10 +5,10 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 12 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 45 |
-| no bug | It did not happen in a real try, or breaks no promise | 7 |
-| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 128 |
+| fixed | The commit with that subject has the fix and its test | 14 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 43 |
+| no bug | It did not happen in a real try, or breaks no promise | 31 |
+| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 104 |
 
 ## From the journal of bugs
 
@@ -145,15 +145,15 @@ Each is described as it was then, and some rows overlap.
 | new-fork-may-lose-its-blocks | Then: If a holder erases a fork's fragments, "the others then make them again within seconds" (disks.md). Since: A new fork may lose them "if its parent is freed and its shard stays down for over 30 s" | not yet tried |  |
 | silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | not yet tried |  |
 | silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | not yet tried |  |
-| no-rolling-upgrade | Then: "A release works with the one before it and the one after it". Since: That sentence stays, and then: "Protocol version 10 works with no earlier one", and "Going back loses cached sessions" | not yet tried |  |
+| no-rolling-upgrade | Then: "A release works with the one before it and the one after it". Since: That sentence stays, and then: "Protocol version 10 works with no earlier one", and "Going back loses cached sessions" | no bug | The price of fixes that changed messages: one stop of the cluster, in the changelog. What was stored opens whole |
 | third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | not yet tried |  |
 | append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | not yet tried |  |
 | lifetime-ends-while-in-use | Then: Freed "once its home has not used it for that long". Since: "Uses on a home that is cut off do not count", and it can end a minute or more late | open | `lifetime-frees-session-in-use` |
 | quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | not yet tried |  |
 | crash-loses-the-latest-state | Then: Each chunk is written "soon after its append". Since: A hybrid's state is kept off the drives: "A crash loses the latest state" | not yet tried |  |
 | returning-host-erases-later | Then: One that was away erases "when it is back". Since: "once it has heard from every shard", so one dead shard holds that up. promises.md has the old words | not yet tried |  |
-| free-no-longer-waits | Then: A free "waits until every node that answers has let go" of put blocks, and later hits "ask no other node". Since: After a fault removal takes "up to a minute". Each hit asks the shard, and is otherwise `stale` or missed | not yet tried |  |
-| any-turn-can-be-shed | Then: Only a caller's fetch limit marked a resolve `shed`. Since: In overload, opens, appends and puts give `Shed`, and a resolve's rest may be "unknown" | not yet tried |  |
+| free-no-longer-waits | Then: A free "waits until every node that answers has let go" of put blocks, and later hits "ask no other node". Since: After a fault removal takes "up to a minute". Each hit asks the shard, and is otherwise `stale` or missed | no bug | The price of the fix for three leaks (7f26f44e). No freed block is served unmarked meanwhile, since each hit asks the shard |
+| any-turn-can-be-shed | Then: Only a caller's fetch limit marked a resolve `shed`. Since: In overload, opens, appends and puts give `Shed`, and a resolve's rest may be "unknown" | no bug | The price of the fix for turns that failed in overload. Nothing is written, and the error says so |
 | handle-may-refuse-to-resolve | Then: A superseded handle "gives its own blocks or a miss". Since: It may also resolve to `Moved` | no bug | The price of a fix: the error replaces a wrong count |
 | replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`, with `--ranks` |
 | repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | not yet tried |  |
@@ -161,7 +161,7 @@ Each is described as it was then, and some rows overlap.
 | crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | not yet tried |  |
 | small-ulimit-is-denied | Then: No such limit. Since: A `ulimit -f` below the node's memory gives `Denied` for writes of over 64 KiB | no bug | The price of [the fix for stray writes](bugs/stray-write-changes-another-engines-block.md) |
 | unwritable-disks-stop-failover | Then: Only an outage of etcd held up changes of ownership. Since: "The same holds while no node can write to its `data_dir`" | no bug | The price of [the fix for rollbacks](bugs/rollback-without-a-witness.md) |
-| metrics-name-namespaces | Then: "Its metrics name models". Since: "models and namespaces", by default to anybody | not yet tried |  |
+| metrics-name-namespaces | Then: "Its metrics name models". Since: "models and namespaces", by default to anybody | no bug | By reading: docs/security.md says what the port shows. No page promised to hide a namespace, and a token does |
 | repair-may-evict | Then: "Repair gives way to turns". Since: "Repair yields to turns, and may evict" | not yet tried |  |
 | promises-lost-in-shortening | Then: "No error quotes a key's file"; once a node has ended, "its engines give its memory back to the system". Since: Neither is on these pages | not yet tried |  |
 
@@ -176,27 +176,27 @@ Each is described as it was then, and some rows overlap.
 | mistyped-salt-escapes-erasure | A salt such as `acme` or `Tenant:acme` names no tenant, so its blocks escape erasure, quotas and retention | fixed | "Keep a mistyped salt, and SGLang's evictions, from storing what no erasure reaches" |
 | erasure-is-incomplete | After an erasure, unreachable nodes still serve the tenant to their engines, and engines' own caches and views keep its blocks | open | `cut-off-node-serves-dropped-blocks`, with `--erase`. Engines' own caches are not tried |
 | engines-are-administrators | By default only the node's user and root can connect, and such an engine may also delete versions, drop and drain | no bug | By reading: docs/security.md gives the node's user and root those rights, and engines of another user lack them. A process of the node's user could also kill it or delete its files |
-| racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | not yet tried |  |
+| racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | no bug | By reading: the promise is two hosts, and a node cannot know its rack unless it is told |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
 | node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | not yet tried | In one try the restore refused, since nodes still listened. A node that it cannot reach is not tried |
 | loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | open | `loaders-accept-stale-weights`, [fixed in part](bugs/loaders-accept-stale-weights.md). A version that is named itself still opens, marked `stale` |
 | expiry-loses-sessions | An outage of several racks for over an hour expires their hosts, and loses sessions whose drives are intact | not yet tried |  |
 | autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | not yet tried |  |
-| lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | not yet tried |  |
+| lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | no bug | By reading: the list's survival is promised only with a backup, and docs/semantics.md gives the small clusters that lack one. The result is a miss |
 | hybrid-state-is-not-written | The adapters keep a hybrid's latest state off the drives, so one crash loses it whatever the parity | not yet tried |  |
 | prune-deletes-served-weights | A prune deletes a version that engines still serve from copied weights, or that is open only on a silent node | fixed | [Journal](bugs/prune-deletes-copied-weights.md) |
 | tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | open | `tenants-escape-namespace-quota` |
-| tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | not yet tried |  |
+| tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | no bug | By reading: only quotas promise to keep tenants apart. The command's help and docs/tenants.md say that it sets both limits |
 | tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | fixed | [Later turns are cached](bugs/tenants-share-forgets-its-demand.md). The first is still refused, as the manual says |
 | sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | not yet tried |  |
 | kv-events-store-prompts | Turning on vLLM's KV events stores prompts' tokens where any user of a node can read them, and shared ones outlast a free | not yet tried |  |
 | data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | no bug | By reading: Only the cache's records are promised encryption, once a key is given. docs/security.md and docs/tenants.md say so |
-| flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | not yet tried |  |
+| flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | no bug | By reading, the page was wrong: a node can only discard. docs/tenants.md now says what the flash needs to forget |
 | http-port-is-open | The shipped settings serve metrics with models and namespaces to anybody, and sessions' and tenants' names to every local user | not yet tried |  |
 | revocation-has-gaps | A revoked certificate still works on nodes without the new list and on open connections to etcd, a renewed one stays valid, and etcd's own is never checked | not yet tried |  |
 | picker-is-unprotected | The picker sees every prompt, and has no TLS or authentication; the chart offers it as a Service | fixed | "Close gaps in revocations, keys and the picker's port" |
-| one-engine-pins-everything | There is no byte quota by default and pins never time out, so one engine or its forked child can leave all others with `Full` | not yet tried |  |
-| session-name-lets-anybody-replace-it | Whoever sends a session's name replaces its blocks with those of another prompt | not yet tried |  |
+| one-engine-pins-everything | There is no byte quota by default and pins never time out, so one engine or its forked child can leave all others with `Full` | no bug | By reading: a view must keep its bytes, so a pin cannot time out. `Full` is the stated answer, and `engine_quota` bounds one engine |
+| session-name-lets-anybody-replace-it | Whoever sends a session's name replaces its blocks with those of another prompt | no bug | An assumption: names are labels, not credentials. It costs misses, and no wrong block, since keys cover the prompt |
 | pin-misses-checkpoints | Pinning a hybrid's session does not keep its earlier checkpoints | not yet tried |  |
 | late-host-misses-after-a-start | After a stop of the whole cluster, turns miss what is on hosts that start over 10 s late | not yet tried |  |
 | deployment-never-run | The image, the chart's pods, the systemd unit and etcd with users have never been deployed or tested (a risk) | not yet tried |  |
@@ -207,22 +207,22 @@ Each is described as it was then, and some rows overlap.
 |---|---|---|---|
 | Erasure from drives | tenants.md: done in two minutes. But semantics.md: begun by then. promises.md: a best effort | open | `former-cache-dir-keeps-erased-blocks` |
 | Freed blocks that come back | semantics.md: recovered lists are the one exception. But promises.md, policies.md, tenants.md: cut-off nodes too | open | `cut-off-node-serves-dropped-blocks` |
-| When a session is freed | semantics.md: only in three cases. But tenants.md: retention deletes even pinned ones | not yet tried |  |
+| When a session is freed | semantics.md: only in three cases. But tenants.md: retention deletes even pinned ones | no bug | By reading, the page was wrong: docs/semantics.md left out a tenant's retention, which the operator asks for, and now has it |
 | Finding a put key | semantics.md: at once, with exceptions. But promises.md: a best effort, with fewer | open | `overlapped-put-is-missed-at-first` |
-| Pinned sessions on full drives | disks.md: they stay. But policies.md: only at their home | not yet tried |  |
-| Time to allow after SIGTERM | turnover.md: 30 s. But weights.md: ten minutes | not yet tried |  |
-| A takeover | runbook.md: half a second. But overload.md, semantics.md: longer | not yet tried |  |
-| Expiry | runbook.md: a dead host expires. But turnover.md: never on three hosts, or if drained | not yet tried |  |
-| Expiry and drives | turnover.md: not while a drive group names it. But turnover.md: holders expire, and sessions are lost | not yet tried |  |
+| Pinned sessions on full drives | disks.md: they stay. But policies.md: only at their home | no bug | By reading, both hold: docs/policies.md speaks of memory. `a_full_disk_evicts_the_idlest_session_from_its_tail_and_spares_a_pinned_one` tests the drives |
+| Time to allow after SIGTERM | turnover.md: 30 s. But weights.md: ten minutes | no bug | By reading, the page was wrong: 30 s are for sessions, and the time for weights comes on top. docs/turnover.md now says so |
+| A takeover | runbook.md: half a second. But overload.md, semantics.md: longer | no bug | By reading, the page was wrong: half a second is usual, and slowness breaks no promise. Large shards have their own known issues |
+| Expiry | runbook.md: a dead host expires. But turnover.md: never on three hosts, or if drained | no bug | By reading, the page was wrong: docs/runbook.md left out the exceptions, which keep last copies. `hosts_that_a_shard_needs_never_expire` tests one |
+| Expiry and drives | turnover.md: not while a drive group names it. But turnover.md: holders expire, and sessions are lost | no bug | By reading `Catalog::expire`, both hold: a holder expires only after its groups have replaced it. The loss itself is the row expiry-loses-sessions |
 | A lost shard | semantics.md: recovers its lists. But tenants.md: not a tenant's that was ever erased | not yet tried |  |
-| Routed experts | the changelog: such engines do not load. But vllm.md: nor do they save | not yet tried |  |
-| Rolling upgrades | runbook.md: a release works with the one before. But runbook.md: this one does not | not yet tried |  |
-| What an upgrade keeps | runbook.md: cached sessions. But semantics.md: none without `cache_disk` | not yet tried |  |
-| Timeouts | semantics.md: every call ends by its own. But weights.md: a publish's bounds each wait | not yet tried |  |
-| A load's errors | weights.md: `Miss` or `Full`. But weights.md: `Unavailable` too | not yet tried |  |
-| Local hits | concepts.md: ask no other node. But semantics.md: by keys, the shard confirms | not yet tried |  |
-| Packing | configuration.md: only with idle processors. But sizing.md: always, up to 50 Gbit/s | not yet tried |  |
-| Deleting a copy | semantics.md: once two others vouch. But turnover.md: up to eight are kept | not yet tried |  |
+| Routed experts | the changelog: such engines do not load. But vllm.md: nor do they save | no bug | By reading, the page was wrong: they neither load nor save, and the changelog now says so |
+| Rolling upgrades | runbook.md: a release works with the one before. But runbook.md: this one does not | no bug | By reading, the page was wrong: the rule holds unless the changelog says otherwise. The stop is a recorded cost |
+| What an upgrade keeps | runbook.md: cached sessions. But semantics.md: none without `cache_disk` | no bug | By reading, the page was wrong: sessions outlast a stop only with a `cache_disk`, and docs/runbook.md now says so |
+| Timeouts | semantics.md: every call ends by its own. But weights.md: a publish's bounds each wait | no bug | By reading, the page was wrong: a publish may send terabytes, so its timeout bounds each wait. docs/semantics.md now says so |
+| A load's errors | weights.md: `Miss` or `Full`. But weights.md: `Unavailable` too | no bug | By reading, the page was wrong: a load gives `Unavailable` while a holder is only down, since a `Miss` would claim more than is known |
+| Local hits | concepts.md: ask no other node. But semantics.md: by keys, the shard confirms | no bug | By reading, the page was wrong: a session's own resolve asks nobody, and a search by keys does. docs/concepts.md now says so |
+| Packing | configuration.md: only with idle processors. But sizing.md: always, up to 50 Gbit/s | no bug | By reading, the page was wrong: `auto` always takes two processors, which is 50 Gbit/s. It affects only speed |
+| Deleting a copy | semantics.md: once two others vouch. But turnover.md: up to eight are kept | no bug | By reading, the page was wrong: `Hosts::is_unsettled` counts `saved_copies` other hosts, which is the stronger of the two |
 
 ## Seen in independent tests
 
