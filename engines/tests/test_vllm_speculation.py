@@ -40,11 +40,12 @@ def with_mtp(folder):
 def test_each_turn_on_another_host_is_what_vllm_alone_gives(model, method, tmp_path):
     model = model or with_mtp(tmp_path / "model")
     speculation = {"method": method, "num_speculative_tokens": 2}
+    options = {"tokens": 32}
     if method == "ngram":
         speculation |= {"prompt_lookup_min": 1, "prompt_lookup_max": 2}
+        # Among so few tokens, even the drafts for a random model are often accepted.
+        options["allowed_token_ids"] = [1000, 1001, 1002]
     flags = ["--enable-prefix-caching", "--speculative-config", json.dumps(speculation)]
-    # Among so few tokens, even the drafts for a random model are often accepted.
-    options = {"tokens": 32, "allowed_token_ids": [1000, 1001, 1002]}
     # The proposer of n-grams would otherwise give the model a spinning thread for every core.
     variables = {"NUMBA_NUM_THREADS": 1, "VLLM_USE_V2_MODEL_RUNNER": 0}
     settings = {
