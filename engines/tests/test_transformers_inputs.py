@@ -475,6 +475,20 @@ def test_a_restored_cache_is_refused_to_a_call_that_would_overlook_it(hosts):
         generate(model, tokens, here.restore(None, tokens).cache, use_cache=False)
 
 
+def test_a_wrapper_that_puts_tokens_before_the_prompt_as_prompt_tuning_does_is_refused(hosts):
+    class Tuned(torch.nn.Module):
+        def __init__(self, inner):
+            super().__init__()
+            self.inner, self.config, self.device, self.dtype = inner, inner.config, inner.device, inner.dtype
+            self.get_output_embeddings = inner.get_output_embeddings
+
+        def forward(self, input_ids, **options):
+            return self.inner(torch.nn.functional.pad(input_ids, (8, 0)), **options)
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* one entry for each token"):
+        hosts(Tuned(small("llama").eval()))
+
+
 def test_a_model_whose_positions_begin_at_one_is_refused(hosts):
     with pytest.raises(ValueError, match=r"tensorkeel cannot .* from 0"):
         hosts(small_for_pictures("paligemma"))

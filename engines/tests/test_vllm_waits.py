@@ -131,3 +131,9 @@ def test_a_decoder_that_was_given_another_connectors_greetings_waits():
     _, [find] = step(decoder, [request("decode", DECODE | {scheduler.NAMESPACE_PARAM: "any"})])
 
     assert find.handed_over
+
+
+def test_a_decoder_does_not_wait_for_another_connectors_prefiller():
+    _, [find] = step(connect(), [request("decode", DECODE | {"remote_engine_id": "nixl"})])
+
+    assert not find.handed_over

@@ -16,7 +16,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -36,7 +36,7 @@ _SIDE_FILE_BYTES = 64 << 20
 
 def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
     """Returns the folder of a version, and has all of that version brought into this node's memory."""
-    with client.weights(model, version, wait=False, timeout=SHARD_TIMEOUT_S) as weights:
+    with _not_served(client.weights(model, version, wait=False, timeout=SHARD_TIMEOUT_S)) as weights:
         _warn_if_stale(model, weights)
         is_stale = weights.stale
         files = {
@@ -69,10 +69,10 @@ def open_weights(client: tk.Client, folder: StrPath) -> tk.Weights:
     checkout_pruning.hold(marker["model"], Path(folder))
     weights = client.weights(marker["model"], marker["version"], wait=False, timeout=SHARD_TIMEOUT_S)
     if weights.digest != marker.get("digest"):
-        weights.release()
-        raise ValueError(
-            f"{marker['model']}@{weights.version} has other contents than {folder}: check it out again"
-        )
+        with weights:
+            raise ValueError(
+                f"{marker['model']}@{weights.version} has other contents than {folder}: check it out again"
+            )
     _warn_if_stale(marker["model"], weights)
     return weights
 
@@ -88,11 +88,20 @@ def indexed_shards(weights: tk.Weights, index: str) -> list[str]:
 
 def open_tensors(
     client: tk.Client, folder: StrPath, weights: tk.Weights, shards: Sequence[str]
-) -> tk.Weights:
+) -> AbstractContextManager[tk.Weights]:
     """Only these ``shards`` of what `open_weights` gave, since a folder may also hold earlier saves."""
     check_shards(weights, shards)
     model = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())["model"]
-    return client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S)
+    return _not_served(client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S))
+
+
+@contextmanager
+def _not_served(weights: tk.Weights) -> Iterator[tk.Weights]:
+    """Reading them does not make theirs the version that this process has loaded last, which prunes spare."""
+    try:
+        yield weights
+    finally:
+        weights._native.release(has_failed=True)
 
 
 def check_shards(weights: tk.Weights, shards: Sequence[str]) -> None:

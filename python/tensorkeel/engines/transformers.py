@@ -77,7 +77,7 @@ class Sessions:
             self.sample_cache, self.rules = cache, Rules(model)
             held = self.rules.probe(self.rules.probe()).get_seq_length()
             forgets_states = _forgets_states(self.rules)
-        if held != 2 * PROBED:
+        if held != 2 * PROBED or cache.get_seq_length() != 1:
             _refuse("its cache does not have one entry for each token")
         if self.rules.moves_positions:
             _refuse("its positions do not count its tokens from 0")

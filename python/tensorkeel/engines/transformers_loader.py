@@ -77,8 +77,8 @@ def load(
             refuse(str(error).replace(scratch, str(root)))
         finally:
             _under_way.reset(token)
-    if missing := [name for report in this.reports for name in report.missing_keys]:
-        refuse(f"it lacks the tensor {min(missing)}")
+        if missing := [name for report in this.reports for name in report.missing_keys]:
+            refuse(f"it lacks the tensor {min(missing)}")
     for part in (loaded[0] if isinstance(loaded, tuple) else loaded).modules():
         for named in (part, getattr(part, "config", None)):
             if getattr(named, "name_or_path", None) == scratch:

@@ -21,7 +21,7 @@ from tensorkeel.engines import ranks
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages, block_bytes
 from tensorkeel.engines.provenance import FIRST
-from tensorkeel.engines.vllm import embeddings, layout, media, metrics, resets
+from tensorkeel.engines.vllm import embeddings, layout, media, metrics, resets, siblings
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.lines import Lines
@@ -45,6 +45,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
 
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
+        siblings.install()
         parallel = vllm_config.parallel_config
         if (
             not self._obstacle()
@@ -81,6 +82,11 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     @property
     def requires_kv_delivery(self) -> bool:
         return False
+
+    @property
+    def readers_of_foreign_pages(self) -> WeakSet[Any]:
+        """For `siblings` to fill."""
+        return self._scheduler.readers_of_foreign_pages
 
     def _obstacle(self) -> str | None:
         """Why this engine may not share blocks, if that is so."""

@@ -68,6 +68,7 @@ class Scheduler:
         """Those of the workers, once they have started."""
         self.lines: Lines | None = None
         self.may_share_media: Callable[[], bool] = lambda: False
+        self.readers_of_foreign_pages: WeakSet[Any] = WeakSet()
         self._patience = PATIENCE_S
         self._awaited: set[int] = set()
         """The tickets whose answers the coming step waits for."""
@@ -243,7 +244,9 @@ class Scheduler:
         return self.namespace_digest is not None and theirs not in (None, self.namespace_digest)
 
     def _is_handed_over(self, request: Any) -> bool:
-        is_told_to_wait = (request.kv_transfer_params or {}).get("do_remote_prefill")
+        told = request.kv_transfer_params or {}
+        # Another connector's prefiller names itself, and sends the pages its own way.
+        is_told_to_wait = told.get("do_remote_prefill") and not told.get("remote_engine_id")
         return bool(is_told_to_wait) and not (
             request.num_preemptions or self.is_from_another_namespace(request)
         )
@@ -256,7 +259,8 @@ class Scheduler:
     def _may_save(self, stay: _Stay) -> bool:
         # A rank that can save would wait for one that cannot.
         is_agreed = len({answer.can_save for answer in stay.answers}) <= 1
-        return self._saves and is_agreed and self._rounds.may_save(self.holds_pages)
+        is_own = not (self.readers_of_foreign_pages and stay.request in self.readers_of_foreign_pages)
+        return self._saves and is_agreed and is_own and self._rounds.may_save(self.holds_pages)
 
     def _find_ahead(self) -> None:
         while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
