@@ -71,7 +71,8 @@ impl Sessions {
         if self.holdings.with_copy(&session, |copy| copy.handle().incarnation > handle.incarnation)
             != Some(true)
         {
-            self.holdings.touch(&session, |_, _| true);
+            self.note_use(&session);
+            self.holdings.refresh(&session, usize::MAX);
         }
         Ok((self.current(&session, Handle { len, ..handle }), milestone.flatten()))
     }

@@ -15,6 +15,7 @@ mod farewells;
 mod fork;
 mod holdings;
 mod inspection;
+mod key_uses;
 mod moves;
 mod overlap;
 mod prefix;
@@ -86,6 +87,7 @@ pub(crate) struct Sessions {
     holdings: Rc<Holdings>,
     doubts: Doubts,
     hints: Hints,
+    key_uses: key_uses::KeyUses,
     owed_links: OwedLinks,
     parts: cuts::Parts,
     shared_views: shared_views::SharedViews,
@@ -136,6 +138,7 @@ impl Sessions {
             holdings,
             doubts,
             hints,
+            key_uses: Default::default(),
             owed_links,
             parts,
             shared_views: Default::default(),
@@ -422,7 +425,8 @@ impl Sessions {
     ) -> Result<Reply> {
         let lock = self.lock(session, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Read { hold }, Vec::new(), deadline).await?;
-        if hold {
+        // Under a retention, only what is then taken from the list is used.
+        if hold && self.key_uses.retention_of(session).is_none() {
             self.holdings.copies.borrow_mut().edit(session, |copy| copy.touch(self.now()));
         }
         Ok(reply)

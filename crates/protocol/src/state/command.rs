@@ -174,6 +174,8 @@ pub enum SessionOp {
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
     OpenKnowing(KnownChunks),
+    /// As `Expire`, but so many of its first blocks have been used by their keys, and stay.
+    ExpireAfter(u32, Box<Seen>),
 }
 
 /// See [`SessionOp::Retain`].
@@ -234,6 +236,7 @@ impl SessionOp {
         match self {
             Self::Append { .. } => verdict == Verdict::Frozen,
             Self::Expire(_)
+            | Self::ExpireAfter(..)
             | Self::Settle(_)
             | Self::Replace(_)
             | Self::AbortMove(_)
@@ -308,7 +311,7 @@ pub struct Notice {
 pub enum Change {
     /// The session was freed.
     Freed,
-    /// Another node has [replaced](SessionOp::Replace) one of its chunks. Only the home is told, and asks for the list.
+    /// Another node has [replaced](SessionOp::Replace) one of its chunks, or its last ones have expired. Only the home is told, and asks for the list.
     Replaced,
     /// The session lives elsewhere.
     Away {

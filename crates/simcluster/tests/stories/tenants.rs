@@ -467,3 +467,95 @@ fn a_host_that_has_not_heard_of_an_erasure_lists_none_of_its_blocks_again() {
         sim.eventually(async || Ok(away.open("new").await?.append(blocks(30..40)).await?)).await.map(drop)
     });
 }
+
+/// A finished conversation has a prompt of 64 blocks and 8 of its own. `user` goes on resolving or putting the prompt.
+async fn only_the_prompt_is_used(is_named: bool, user: usize, puts: bool) -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(3)).await;
+    let (own, other) = (cache(&sim, 0, "acme"), cache(&sim, user, "acme"));
+    sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(10))).await?;
+    sim.rest(1).await;
+    match is_named {
+        true => own.open("agent").await?.append(blocks(0..72)).await?,
+        false => own.put(blocks(0..72)).await?,
+    };
+    let changed = Vec::from_iter((0..64).map(|number| block(number, 512)));
+    let versions = if puts { other.put(changed.clone()).await? } else { Vec::new() };
+
+    for _ in 0..70 {
+        match puts {
+            true => ensure!(other.put(changed.clone()).await? == versions, "the prompt was deleted"),
+            false => ensure!(other.resolve(&keys(0..64)).await?.len() == 64, "the prompt was deleted"),
+        }
+        sim.rest(3).await;
+    }
+
+    for host in 0..3 {
+        assert_eq!(cache(&sim, host, "acme").resolve(&keys(0..72)).await?.len(), 64, "on host {host}");
+        assert_eq!(on_drives(&sim, host, 64..72), 0);
+    }
+    sim.rest(20).await;
+    assert_eq!(other.resolve(&keys(0..72)).await?.len(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_retention_deletes_what_follows_a_prompt_that_others_find() {
+    story(async || only_the_prompt_is_used(true, 0, false).await);
+    story(async || only_the_prompt_is_used(true, 1, false).await);
+    story(async || only_the_prompt_is_used(false, 0, false).await);
+    story(async || only_the_prompt_is_used(false, 1, false).await);
+}
+
+#[test]
+fn a_retention_keeps_a_prompt_that_is_put_again_and_deletes_what_follows_it() {
+    story(async || only_the_prompt_is_used(false, 0, true).await);
+    story(async || only_the_prompt_is_used(false, 1, true).await);
+}
+
+#[test]
+fn a_retention_deletes_what_follows_a_prompt_although_other_puts_follow_it_too() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let own = cache(&sim, 0, "acme");
+        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(10))).await?;
+        sim.rest(1).await;
+        own.put(blocks(0..72)).await?;
+
+        let mut context = keys(0..64);
+        for number in 1000..1030 {
+            context.push(key(number));
+            assert_eq!(own.resolve(&context).await?.len() as usize, context.len() - 1);
+            own.put(blocks(number..number + 1)).await?;
+            sim.rest(3).await;
+        }
+
+        assert_eq!(own.resolve(&keys(0..72)).await?.len(), 64);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_retention_cuts_a_session_inside_a_chunk_and_its_next_turn_goes_on_from_there() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(3)).await;
+        let own = cache(&sim, 0, "acme");
+        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(10))).await?;
+        sim.rest(1).await;
+        own.open("agent").await?.append(blocks(0..72)).await?;
+
+        for _ in 0..70 {
+            assert_eq!(cache(&sim, 1, "acme").resolve(&keys(0..68)).await?.len(), 68);
+            sim.rest(3).await;
+        }
+
+        for host in 0..3 {
+            assert_eq!(cache(&sim, host, "acme").resolve(&keys(0..72)).await?.len(), 68, "on host {host}");
+            assert_eq!(on_drives(&sim, host, 68..72), 0);
+        }
+        let turn = own.turn("agent").await?;
+        assert_eq!(turn.resolve(&keys(0..72)[..]).await?.len(), 68);
+        turn.append(68, blocks(68..80)).await?;
+        assert_eq!(cache(&sim, 2, "acme").read("agent").await?.len(), 80);
+        Ok(())
+    });
+}
