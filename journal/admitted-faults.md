@@ -174,7 +174,7 @@ Each is described as it was then, and some rows overlap.
 | local-hits-are-unchecked | A block that rots in memory is served as right, for up to hours, unless the caller passes `verify=True` | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
 | tenant-is-only-a-label | Any client that sets `cache_salt` can name any tenant, and any engine can read or spoil all of its node's memory | no bug | An assumption. Spoiling blocks is open, as `engine-can-rewrite-others-blocks` |
 | mistyped-salt-escapes-erasure | A salt such as `acme` or `Tenant:acme` names no tenant, so its blocks escape erasure, quotas and retention | fixed | "Keep a mistyped salt, and SGLang's evictions, from storing what no erasure reaches" |
-| erasure-is-incomplete | After an erasure, unreachable nodes still serve the tenant to their engines, and engines' own caches and views keep its blocks | open | `cut-off-node-serves-dropped-blocks`, with `--erase`. Engines' own caches are not tried |
+| erasure-is-incomplete | After an erasure, unreachable nodes still serve the tenant to their engines, and engines' own caches and views keep its blocks | open | `hosts_that_are_cut_off_together_mark_what_they_serve_after_a_drop`. Engines' own caches are not tried |
 | engines-are-administrators | By default only the node's user and root can connect, and such an engine may also delete versions, drop and drain | no bug | By reading: docs/security.md gives the node's user and root those rights, and engines of another user lack them. A process of the node's user could also kill it or delete its files |
 | racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | no bug | By reading: the promise is two hosts, and a node cannot know its rack unless it is told |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
@@ -206,7 +206,7 @@ Each is described as it was then, and some rows overlap.
 | fault | what was admitted | state | test, fix or reason |
 |---|---|---|---|
 | Erasure from drives | tenants.md: done in two minutes. But semantics.md: begun by then. promises.md: a best effort | open | `former-cache-dir-keeps-erased-blocks` |
-| Freed blocks that come back | semantics.md: recovered lists are the one exception. But promises.md, policies.md, tenants.md: cut-off nodes too | open | `cut-off-node-serves-dropped-blocks` |
+| Freed blocks that come back | semantics.md: recovered lists are the one exception. But promises.md, policies.md, tenants.md: cut-off nodes too | open | `hosts_that_are_cut_off_together_mark_what_they_serve_after_a_drop` |
 | When a session is freed | semantics.md: only in three cases. But tenants.md: retention deletes even pinned ones | no bug | By reading, the page was wrong: docs/semantics.md left out a tenant's retention, which the operator asks for, and now has it |
 | Finding a put key | semantics.md: at once, with exceptions. But promises.md: a best effort, with fewer | open | `overlapped-put-is-missed-at-first` |
 | Pinned sessions on full drives | disks.md: they stay. But policies.md: only at their home | no bug | By reading, both hold: docs/policies.md speaks of memory. `a_full_disk_evicts_the_idlest_session_from_its_tail_and_spares_a_pinned_one` tests the drives |

@@ -1,7 +1,8 @@
 //! Calls that concern the whole cluster: listings, retention, quotas and drains.
 
 use tensorkeel_core::engine::{
-    NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Request, Response, Retention, SessionInfo,
+    Erasure, NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Request, Response, Retention,
+    SessionInfo,
 };
 use tensorkeel_core::{Name, Namespace, Result};
 
@@ -107,6 +108,11 @@ impl Cache {
     /// Without a tenant, it does so for every tenant of the namespace too.
     /// What is written meanwhile may stay. After `Unconfirmed` part of it is gone, and the call can be repeated.
     pub async fn drop_all(&self) -> Result<u64> {
+        self.drop_and_report().await.map(|it| it.freed_sessions)
+    }
+
+    /// As [`Self::drop_all`], and also names the nodes that it could not reach.
+    pub async fn drop_and_report(&self) -> Result<Erasure> {
         let deadline = self.client.deadline();
         let connection = self.client.connection(deadline).await?;
         let request = Request::Operator(OperatorRequest::PrepareDrop(self.namespace().clone()));
@@ -116,6 +122,6 @@ impl Cache {
             connection.send(Request::Operator(OperatorRequest::Drop(list)), Effect::Writes, deadline);
         // Calls start in order, so the drop has its list by then.
         connection.wire.post(Request::Release(list));
-        answered!(answer?.await?, Response::Operator(OperatorResponse::Freed(sessions)) => sessions)
+        answered!(answer?.await?, Response::Operator(OperatorResponse::Erased(report)) => report)
     }
 }

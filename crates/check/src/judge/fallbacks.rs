@@ -1,11 +1,11 @@
-//! A turn falls back only with cause, and only its answers, a read's, what it has put while a shard is down and what a lost shard has recovered are ever stale.
+//! A turn falls back only with cause, and only its answers, a read's, a cut-off host's, what it has put while a shard is down and what a lost shard has recovered are ever stale.
 
 use std::collections::HashSet;
 
 use super::Verdict;
 use super::fencing::Loss;
 use super::recovered::Recovery;
-use super::silence::{Chains, may_be_down, ran_out};
+use super::silence::{Chains, may_be_cut_off, may_be_down, ran_out};
 use crate::Promise;
 use crate::record::{Answer, BlockNo, Call, Op, Record, SessionNo};
 
@@ -42,6 +42,8 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
             ) if (0..blocks.len() + *missed as usize)
                 .zip(keys)
                 .any(|(at, key)| recoveries.iter().any(|it| it.may_give(call, *key, blocks.get(at)))) => {}
+            (Op::Find { .. } | Op::StreamKeys { .. }, Answer::View { stale: true, .. })
+                if may_be_cut_off(record, call) => {}
             (_, Answer::View { stale: true, .. }) => {
                 verdict.blame(Promise::RightBytes, call, "this call may not give stale blocks");
             }

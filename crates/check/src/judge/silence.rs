@@ -71,6 +71,16 @@ pub(super) fn may_be_down(record: &Record, call: &Call, slot: u32) -> bool {
     })
 }
 
+/// Whether faults may have kept every other host that keeps shards from the caller's.
+pub(super) fn may_be_cut_off(record: &Record, call: &Call) -> bool {
+    let faults = Vec::from_iter(record.faults.iter().filter(|fault| is_recent(fault, call)));
+    let issued = record.tokens.iter().filter(|issue| issue.seen <= call.end);
+    let latest = HashMap::from_iter(issued.map(|issue| (*issue.slots.start(), issue)));
+    let keepers = latest.values().flat_map(|issue| &issue.group).map(|(host, _)| *host);
+    let mut others = keepers.filter(|host| *host != call.host).peekable();
+    others.peek().is_some() && others.all(|host| faults.iter().any(|it| may_hide(it, host, call.host)))
+}
+
 /// Whether `call` may have felt `fault`.
 pub(super) fn is_recent(fault: &Fault, call: &Call) -> bool {
     fault.start <= call.end && call.start <= fault.end + RECOVERY

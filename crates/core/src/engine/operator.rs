@@ -52,8 +52,6 @@ pub enum OperatorResponse {
     Sessions(Vec<SessionInfo>, Vec<Unlisted>),
     /// Namespaces.
     Namespaces(Vec<NamespaceInfo>),
-    /// How many sessions were freed.
-    Freed(u64),
     /// What a node still has.
     Remains(Remains),
     /// Nothing was changed: the record is of this revision.
@@ -68,7 +66,7 @@ pub enum OperatorResponse {
     Heirs(Vec<(SessionId, Stamp, u64)>),
     /// Tenants, by their names.
     Tenants(Vec<TenantInfo>),
-    /// A tenant has been erased.
+    /// A tenant has been erased, or a namespace dropped.
     Erased(Erasure),
 }
 

@@ -100,6 +100,11 @@ impl Directory {
         !self.silence.is_in_touch.get() && self.is_ward()
     }
 
+    /// Whether this node has found all others silent, so that a drop or an erasure may have passed it by.
+    pub(crate) fn hears_nobody(&self) -> bool {
+        self.has_lost_touch() || self.machine().hears_nobody(self.clock.now())
+    }
+
     /// Whether this node owns no shard, in a cluster where most do not.
     pub(crate) fn is_ward(&self) -> bool {
         let machine = self.machine();

@@ -298,7 +298,7 @@ impl Search<'_> {
     /// After the deadline it goes on for one slice only.
     pub(super) async fn walk(&mut self) {
         let (query, memory) = (self.query, self.prefixes.store.memory());
-        let mut began = Instant::now();
+        let (mut began, is_cut_off) = (Instant::now(), OnceCell::new());
         while let Some(key) = query.keys.get(self.len) {
             if began.elapsed() >= SLICE {
                 yield_now().await;
@@ -315,6 +315,7 @@ impl Search<'_> {
                     began = Instant::now();
                     continue;
                 };
+                let is_stale = is_stale || *is_cut_off.get_or_init(|| self.prefixes.directory.hears_nobody());
                 // A turn refuses a view with unconfirmed blocks, and would lose the recovered ones with them.
                 if is_stale && self.is_recovered && !self.is_stale {
                     self.is_shed = true;

@@ -4,13 +4,14 @@
 //! with the list of holders. So all members are asked. One that is silent is cut off or dead, and is not waited for until it answers again.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tensorkeel_core::{Error, Namespace, NodeId, Result, SessionId};
+use tensorkeel_core::{Error, Name, Namespace, NodeId, Result, SessionId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -43,18 +44,21 @@ impl Farewells {
         Rc::new(Self { calls, directory, silent: RefCell::default() })
     }
 
-    /// Fails only if a member says that it has run out of time.
-    async fn tell_all(self: &Rc<Self>, farewell: Farewell, deadline: Instant) -> Result<()> {
-        let members = Vec::from_iter(self.directory.machine().topology().members().map(|member| member.id));
-        let mut awaited = Vec::new();
-        for node in members {
+    /// Returns the members that do not answer. Fails only if one says that it has run out of time.
+    async fn tell_all(self: &Rc<Self>, farewell: Farewell, deadline: Instant) -> Result<BTreeSet<Name>> {
+        let members =
+            Vec::from_iter(self.directory.machine().topology().members().map(|it| (it.name.clone(), it.id)));
+        let calls = members.into_iter().map(async |(name, node)| {
             let call = spawn_local(self.clone().tell(node, farewell.clone(), deadline));
-            awaited.extend((!self.silent.borrow().contains(&node)).then_some(call));
-        }
-        join_all(awaited).await.into_iter().flatten().collect()
+            let is_silent = self.silent.borrow().contains(&node);
+            let has_answered = !is_silent && call.await.unwrap_or(Ok(false))?;
+            Ok((!has_answered).then_some(name))
+        });
+        join_all(calls).await.into_iter().filter_map(Result::transpose).collect()
     }
 
-    async fn tell(self: Rc<Self>, node: NodeId, farewell: Farewell, deadline: Instant) -> Result<()> {
+    /// Returns whether it has answered.
+    async fn tell(self: Rc<Self>, node: NodeId, farewell: Farewell, deadline: Instant) -> Result<bool> {
         let began = Instant::now();
         let mut answer = self.calls.call(node, farewell.clone(), deadline).await;
         // The link has broken, and the node may well be alive.
@@ -64,7 +68,7 @@ impl Farewells {
         if answer.is_none() && Instant::now() < deadline && self.silent.borrow_mut().insert(node) {
             spawn_local(self.await_return(node));
         }
-        answer.unwrap_or(Ok(()))
+        Ok(answer.transpose()?.is_some())
     }
 
     async fn await_return(self: Rc<Self>, node: NodeId) {
@@ -84,8 +88,12 @@ impl Sessions {
         self.farewells.calls.serve(move |farewell, deadline| this.clone().let_go(farewell, deadline));
     }
 
-    /// Returns once no member that answers has a chain of `namespace` that the directory no longer lists.
-    pub(crate) async fn recheck_everywhere(&self, namespace: &Namespace, deadline: Instant) -> Result<()> {
+    /// Returns once no member that answers has a chain of `namespace` that the directory no longer lists. Names the others.
+    pub(crate) async fn recheck_everywhere(
+        &self,
+        namespace: &Namespace,
+        deadline: Instant,
+    ) -> Result<BTreeSet<Name>> {
         self.farewells.tell_all(Some(namespace.clone()), halfway_to(deadline)).await
     }
 

@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::{Catalog, Marked};
 use tensorkeel_core::engine::{
-    NamespaceInfo, OperatorRequest, OperatorResponse, Retention, SessionInfo, Unlisted,
+    Erasure, NamespaceInfo, OperatorRequest, OperatorResponse, Retention, SessionInfo, Unlisted,
 };
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{
@@ -18,7 +18,7 @@ use tensorkeel_core::{
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::directory as machine;
 use tensorkeel_protocol::state::{Command, Origin, Retaining, ShardState};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::directory::Directory;
 use crate::engines::Engine;
@@ -29,6 +29,7 @@ use crate::steering::rules::Rulebook;
 use crate::steering::tenants::Tenants;
 
 const AT_ONCE: usize = 64;
+const ETCD_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// About how much of a listing goes into one answer, from all shards together.
 const PAGE_BYTES: usize = 4 << 20;
@@ -125,7 +126,15 @@ impl Operator {
             }
             OperatorRequest::Drop(pin) => {
                 let prepared: Rc<(Namespace, Listed)> = engine.pinned(pin)?;
-                self.drop(&prepared.0, &prepared.1, deadline).await.map(OperatorResponse::Freed)
+                // A drop works without etcd, which alone knows of former members.
+                let departed = Box::pin(timeout(ETCD_PATIENCE, self.catalog.departed()));
+                let (dropped, departed) =
+                    tokio::join!(self.drop(&prepared.0, &prepared.1, deadline), departed);
+                let mut dropped = dropped?;
+                let mut names = departed.ok().and_then(Result::ok).unwrap_or_default();
+                names.extend(dropped.unreachable);
+                dropped.unreachable = Vec::from_iter(names);
+                Ok(OperatorResponse::Erased(dropped))
             }
             OperatorRequest::Tenants => self.tenants.list(deadline).await.map(OperatorResponse::Tenants),
             OperatorRequest::Erase(tenant) => {
@@ -133,7 +142,9 @@ impl Operator {
                     listed if listed.is_empty() => {
                         self.commit_everywhere(Command::Flush, deadline).await.map(|()| None)
                     }
-                    listed => self.drop(tenant.root(), &listed, deadline).await.map(Some),
+                    listed => {
+                        self.drop(tenant.root(), &listed, deadline).await.map(|it| Some(it.freed_sessions))
+                    }
                 };
                 let fence = async |rules| {
                     self.commit_everywhere(Command::Erase(tenant.clone(), rules), deadline).await
@@ -409,8 +420,8 @@ impl Operator {
         totals.into_values().collect()
     }
 
-    /// Frees chains too. A node that is cut off serves their blocks by key until it is back.
-    async fn drop(&self, namespace: &Namespace, listed: &Listed, deadline: Instant) -> Result<u64> {
+    /// Frees chains too. A node that is cut off serves their blocks by key, marked stale, until it is back.
+    async fn drop(&self, namespace: &Namespace, listed: &Listed, deadline: Instant) -> Result<Erasure> {
         let partly = |error| Error::Unconfirmed(format!("{namespace} is partly dropped: {error}"));
         let mut due =
             Vec::from_iter(listed.iter().map(|(info, incarnation)| (info.session.clone(), *incarnation)));
@@ -426,8 +437,9 @@ impl Operator {
         }
         // Also if nothing was listed: this may repeat a drop that got no further than its frees.
         self.commit_everywhere(Command::Flush, deadline).await.map_err(partly)?;
-        self.sessions.recheck_everywhere(namespace, deadline).await.map_err(partly)?;
-        Ok(listed.iter().filter(|(info, _)| is_named(info)).count() as u64)
+        let silent = self.sessions.recheck_everywhere(namespace, deadline).await.map_err(partly)?;
+        let freed_sessions = listed.iter().filter(|(info, _)| is_named(info)).count() as u64;
+        Ok(Erasure { freed_sessions, unreachable: Vec::from_iter(silent) })
     }
 
     /// The chains that have branched from those that were `freed`, and so would keep their blocks. No other can any more.

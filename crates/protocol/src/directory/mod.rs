@@ -378,6 +378,12 @@ impl Directory {
         situation!(self, now).is_isolated()
     }
 
+    /// The same, once all that it asks have had the time to answer.
+    pub fn hears_nobody(&self, now: Time) -> bool {
+        let situation = situation!(self, now);
+        situation.is_isolated() && (situation.group.decided || situation.group.probed.is_empty())
+    }
+
     /// Whether a shard has dropped a request because it knows of another life of this node. Only a restart mends that.
     pub fn is_superseded(&self) -> bool {
         self.requester.is_superseded

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Cache, Error, Key, Retention, TenantInfo};
+use tensorkeel_core::NodeKey;
 use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, block, blocks, key, story};
 
 fn cache(sim: &Sim, host: usize, tenant: &str) -> Cache {
@@ -556,6 +557,52 @@ fn a_retention_cuts_a_session_inside_a_chunk_and_its_next_turn_goes_on_from_ther
         assert_eq!(turn.resolve(&keys(0..72)[..]).await?.len(), 68);
         turn.append(68, blocks(68..80)).await?;
         assert_eq!(cache(&sim, 2, "acme").read("agent").await?.len(), 80);
+        Ok(())
+    });
+}
+
+/// Expected to fail: hosts that hear each other, but neither the rest nor etcd, do not take themselves for cut off.
+#[test]
+#[should_panic(expected = "they were served as confirmed")]
+fn hosts_that_are_cut_off_together_mark_what_they_serve_after_a_drop() {
+    let scene = async || {
+        let sim = Sim::start(Shape::in_memory(12)).await;
+        sim.cache(0).put(blocks(0..8)).await?;
+        let map = sim.client(0).map().await?;
+        let shares_a_shard = |host: &usize| {
+            let pair = [11, *host].map(|it| NodeKey::of(&sim.client(it).node()));
+            map.shards.iter().any(|it| it.members().filter(|node| pair.contains(&node.key)).count() == 2)
+        };
+        let other = (1..11).find(|it| !shares_a_shard(it)).context("all share one")?;
+        assert_eq!(sim.cache(11).resolve(&keys(0..8)).await?.len(), 8);
+        sim.partition(&[other, 11], &Vec::from_iter((0..11).filter(|it| *it != other)));
+        [other, 11].into_iter().for_each(|host| sim.cut_off_etcd(host));
+
+        sim.eventually(async || Ok(sim.cache(0).drop_all().await?)).await?;
+        sim.rest(20).await;
+
+        let found = sim.cache(11).resolve(&keys(0..8)).await?;
+        ensure!(found.is_empty() || found.stale(), "unmarked");
+        Ok(())
+    };
+    let run = tensorkeel_simcluster::run(scene, 0).unwrap();
+    assert!(!run.log.contains("unmarked"), "they were served as confirmed");
+    assert!(run.has_passed, "{}", run.log);
+}
+
+#[test]
+fn a_host_that_is_cut_off_marks_what_it_serves_after_a_drop() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        sim.cache(0).put(blocks(0..8)).await?;
+        assert!(!sim.cache(3).resolve(&keys(0..8)).await?.stale());
+        sim.isolate(3);
+
+        let report = sim.cache(0).drop_and_report().await?;
+
+        assert_eq!(report.unreachable, [sim.client(3).node()]);
+        let found = sim.cache(3).resolve(&keys(0..8)).await?;
+        assert_eq!((found.len(), found.stale()), (8, true));
         Ok(())
     });
 }

@@ -4,9 +4,10 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use tensorkeel_client::NamespaceInfo;
+use tensorkeel_client::{Erasure, NamespaceInfo};
 
-use crate::output::{Output, counted, table};
+use super::tenants::write_outcome;
+use crate::output::{Output, table};
 use crate::target::{NodeTarget, cache_of};
 
 #[derive(Debug, clap::Args)]
@@ -44,7 +45,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Report::QuotaBytes(bytes)
         }
         Some(Command::Drop { namespace, tenant }) => {
-            Report::FreedSessions(cache_of(&client, &namespace, tenant.as_deref())?.drop_all().await?)
+            Report::Dropped(cache_of(&client, &namespace, tenant.as_deref())?.drop_and_report().await?)
         }
     });
     Ok(())
@@ -55,7 +56,8 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 enum Report {
     Namespaces(Vec<NamespaceInfo>),
     QuotaBytes(Option<u64>),
-    FreedSessions(u64),
+    #[serde(untagged)]
+    Dropped(Erasure),
 }
 
 impl fmt::Display for Report {
@@ -71,7 +73,7 @@ impl fmt::Display for Report {
             )),
             Self::QuotaBytes(Some(bytes)) => write!(f, "It may hold {} on each node.", size(*bytes)),
             Self::QuotaBytes(None) => f.write_str("It has no quota."),
-            Self::FreedSessions(sessions) => write!(f, "Dropped it, with {}.", counted(*sessions, "session")),
+            Self::Dropped(outcome) => write_outcome(f, "Dropped", outcome),
         }
     }
 }

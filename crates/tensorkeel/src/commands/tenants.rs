@@ -73,16 +73,19 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Tenants { tenants } => f.write_str(&table(HEADER, tenants.iter().map(row))),
-            Self::Erased(Erasure { freed_sessions, unreachable }) => {
-                write!(f, "Erased it, with {}.", counted(*freed_sessions, "session"))?;
-                if !unreachable.is_empty() {
-                    let names = Vec::from_iter(unreachable.iter().map(Name::as_str)).join(", ");
-                    write!(f, "\nThese cannot be reached, and erase when they return: {names}")?;
-                }
-                Ok(())
-            }
+            Self::Erased(outcome) => write_outcome(f, "Erased", outcome),
         }
     }
+}
+
+/// For an erasure or a drop.
+pub(super) fn write_outcome(f: &mut fmt::Formatter<'_>, done: &str, outcome: &Erasure) -> fmt::Result {
+    write!(f, "{done} it, with {}.", counted(outcome.freed_sessions, "session"))?;
+    if !outcome.unreachable.is_empty() {
+        let names = Vec::from_iter(outcome.unreachable.iter().map(Name::as_str)).join(", ");
+        write!(f, "\nThese cannot be reached, and erase when they return: {names}")?;
+    }
+    Ok(())
 }
 
 const HEADER: [&str; 8] =
