@@ -205,7 +205,7 @@ Each is described as it was then, and some rows overlap.
 
 | fault | what was admitted | state | test, fix or reason |
 |---|---|---|---|
-| Erasure from drives | tenants.md: done in two minutes. But semantics.md: begun by then. promises.md: a best effort | open | `former-cache-dir-keeps-erased-blocks` |
+| Erasure from drives | tenants.md: done in two minutes. But semantics.md: begun by then. promises.md: a best effort | fixed | "Delete the cache's files in directories that it has left" |
 | Freed blocks that come back | semantics.md: recovered lists are the one exception. But promises.md, policies.md, tenants.md: cut-off nodes too | open | `hosts_that_are_cut_off_together_mark_what_they_serve_after_a_drop` |
 | When a session is freed | semantics.md: only in three cases. But tenants.md: retention deletes even pinned ones | no bug | By reading, the page was wrong: docs/semantics.md left out a tenant's retention, which the operator asks for, and now has it |
 | Finding a put key | semantics.md: at once, with exceptions. But promises.md: a best effort, with fewer | open | `overlapped-put-is-missed-at-first` |

@@ -17,8 +17,8 @@ use twox_hash::XxHash3_64;
 use crate::encryption::{Key, check_key};
 use crate::layout::{Layout, PAGE, SEGMENT_BYTES};
 
-const FOLDER: &str = "tensorkeel-cache";
-const SUFFIX: &str = ".cache";
+pub(crate) const FOLDER: &str = "tensorkeel-cache";
+pub(crate) const SUFFIX: &str = ".cache";
 /// Part of every file's name. A file of another layout would be deleted, so a new one needs a later stored format.
 const FORMAT: u64 = 1;
 /// How long [`check_formats`] waits for drives that hang.
@@ -118,8 +118,7 @@ fn layout_of(name: &str, owner: [u8; 16], file_bytes: u64) -> Option<Layout> {
     if file_bytes == 0 || !file_bytes.is_multiple_of(PAGE) {
         return None;
     }
-    // That is how earlier releases named their files.
-    if name.starts_with(&prefix(&[&owner[..], &file_bytes.to_le_bytes()].concat())) {
+    if name.starts_with(&prefix_of_sized(owner, file_bytes)) {
         return Some(Layout::new(file_bytes, XxHash3_64::oneshot(name.as_bytes())));
     }
     let (segment_bytes, seed) = name.strip_prefix(&prefix(&owner))?.strip_suffix(SUFFIX)?.split_once('-')?;
@@ -129,6 +128,11 @@ fn layout_of(name: &str, owner: [u8; 16], file_bytes: u64) -> Option<Layout> {
     is_possible.then_some(Layout { file_bytes, segment_bytes, seed })
 }
 
-fn prefix(identity: &[u8]) -> String {
+/// That is how earlier releases named their files.
+pub(crate) fn prefix_of_sized(owner: [u8; 16], file_bytes: u64) -> String {
+    prefix(&[&owner[..], &file_bytes.to_le_bytes()].concat())
+}
+
+pub(crate) fn prefix(identity: &[u8]) -> String {
     format!("{:016x}-", XxHash3_64::oneshot_with_seed(FORMAT, identity))
 }

@@ -12,6 +12,7 @@ mod drive;
 mod drives;
 mod encryption;
 mod folder;
+mod former;
 mod health;
 mod index;
 mod layout;
@@ -31,6 +32,7 @@ pub use buffer::{Buffer, Contents, Pool};
 pub use drives::Drives;
 pub use encryption::Key;
 pub use folder::check_formats;
+pub use former::DirHistory;
 pub use tensorkeel_shaper::Urgency;
 
 /// The erasure of a removed record starts within this time. Waiting lets neighbours be erased together.

@@ -113,6 +113,9 @@ pub struct CacheDisk {
 }
 
 impl CacheDisk {
+    /// In the data directory.
+    pub(crate) const DEFAULT_DIR: &str = "cache";
+
     pub(crate) fn key(&self) -> std::io::Result<Option<tensorkeel_disk::Key>> {
         self.key_file.as_deref().map(tensorkeel_disk::Key::read).transpose()
     }

@@ -363,7 +363,9 @@ impl Settings {
             })
             .unwrap_or(0),
             dirs: check_dirs(
-                self.cache_dirs.or(file.cache_dirs).unwrap_or_else(|| vec![data_dir.join("cache")]),
+                self.cache_dirs
+                    .or(file.cache_dirs)
+                    .unwrap_or_else(|| vec![data_dir.join(CacheDisk::DEFAULT_DIR)]),
             )?,
             bytes_per_s: setting!(
                 cache_disk_rate,

@@ -606,3 +606,22 @@ fn a_host_that_is_cut_off_marks_what_it_serves_after_a_drop() {
         Ok(())
     });
 }
+
+#[test]
+fn no_blocks_stay_in_a_directory_that_the_cache_has_left() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--cache-disk=64MiB")).await;
+        fill(&sim, "acme", 0).await?;
+        assert!(on_drives(&sim, 0, 0..60) > 0);
+        sim.terminate(0).await?;
+        sim.add_arg(0, &format!("--cache-dirs={}/nvme", sim.data_dir(0)));
+        sim.restart(0);
+        sim.ready().await?;
+
+        assert_eq!(sim.client(1).erase_tenant("acme").await?.unreachable, []);
+
+        sim.rest(120).await;
+        assert_eq!(on_drives(&sim, 0, 0..60), 0);
+        Ok(())
+    });
+}

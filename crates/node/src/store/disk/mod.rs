@@ -46,7 +46,7 @@ use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{
     BlockInfo, ChunkId, ChunkRef, DriveGroup, Namespace, NodeId, SessionId, Slot, Stamp, Stripe,
 };
-use tensorkeel_disk::{Drives, Options};
+use tensorkeel_disk::{DirHistory, Drives, Options};
 use tensorkeel_packing::Codes;
 use tensorkeel_protocol::disk::{
     Claim, Goal, Inventory, Locations, RecordKey, Reference, layout_of, stripe_of,
@@ -76,12 +76,13 @@ use self::writer::Writer;
 use super::Memory;
 use super::blocking::spawn_blocking;
 use super::promises::Promises;
-use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
+use crate::{CacheDisk, Config};
 
 /// How often idle buffers are freed and drives looked after.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_INTERVAL: Duration = Duration::from_secs(60);
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
 const FLUSH_TIME: Duration = Duration::from_secs(20);
@@ -98,6 +99,8 @@ pub(crate) struct Disks {
     /// A quota of memory allows this many times as much on the drives.
     quota_factor: f64,
     is_closing: Cell<bool>,
+    /// No directory that the cache has left is known to have a file of it.
+    has_cleared_former: Cell<bool>,
     holder: Arc<Holder>,
     exchange: Exchange,
     locator: Rc<Locator>,
@@ -161,6 +164,7 @@ impl Disks {
             has_parity: layout.has_parity(),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             is_closing: Cell::new(false),
+            has_cleared_former: Cell::new(false),
             holder: holder.clone(),
             exchange: exchange.clone(),
             locator: locator.clone(),
@@ -173,6 +177,12 @@ impl Disks {
             placer: placer.clone(),
             progress: Rc::default(),
         });
+        spawn_local(this.clone().clear_former(DirHistory {
+            list: config.data_dir.join("cache-dirs"),
+            default: config.data_dir.join(CacheDisk::DEFAULT_DIR),
+            dirs: own.map_or_else(Vec::new, |own| own.dirs.clone()),
+            owner,
+        }));
         if own.is_some() {
             let marks = Marks::start(me, clock, directory, holder.clone(), mark_calls);
             let planning = Planning {
@@ -528,6 +538,15 @@ impl Disks {
         while self.writer.queued_bytes() > 0 || self.backfill.chunks() > 0 {
             sleep(FLUSH_POLL).await;
         }
+    }
+
+    async fn clear_former(self: Rc<Self>, history: DirHistory) {
+        let clear = |history: DirHistory| spawn_blocking(move || history.clear_former());
+        while let Err(error) = clear(history.clone()).await.flatten() {
+            tracing::warn!(%error, "cannot clear the cache's former directories");
+            sleep(CLEAR_INTERVAL).await;
+        }
+        self.has_cleared_former.set(true);
     }
 
     /// Runs until no record is on two drives, and no file is longer than its share.
