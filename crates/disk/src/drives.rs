@@ -323,6 +323,12 @@ impl Drives {
         results.into_iter().collect()
     }
 
+    /// Whether a drive may keep what should be gone: it has not been opened, or has something to erase and is in doubt. This is cheap.
+    pub fn cannot_erase(&self) -> bool {
+        self.all().count() < self.drives.len()
+            || self.all().any(|drive| drive.device.is_in_doubt() && drive.index.lock().erasing_bytes > 0)
+    }
+
     /// Frees the buffers that have not been used since the last call. This is cheap.
     pub fn trim(&self) {
         // They all have the same.

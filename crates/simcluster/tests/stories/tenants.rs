@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Cache, Error, Key, Retention, TenantInfo};
 use tensorkeel_core::NodeKey;
-use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, block, blocks, key, story};
+use tensorkeel_simcluster::{DriveFault, NAMESPACE, Shape, Sim, block, blocks, key, story};
 
 fn cache(sim: &Sim, host: usize, tenant: &str) -> Cache {
     sim.cache(host).for_tenant(tenant).unwrap()
@@ -624,4 +624,34 @@ fn no_blocks_stay_in_a_directory_that_the_cache_has_left() {
         assert_eq!(on_drives(&sim, 0, 0..60), 0);
         Ok(())
     });
+}
+
+async fn erase_beside_a_faulty_drive(fault: DriveFault, restarts: bool) -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(4)).await;
+    fill(&sim, "acme", 0).await?;
+    assert!(on_drives(&sim, 3, 0..80) > 0);
+    sim.set_drive(3, 0, Some(fault));
+    if restarts {
+        sim.restart(3);
+        sim.rest(30).await;
+    }
+
+    assert_eq!(sim.client(0).erase_tenant("acme").await?.unreachable, [sim.client(3).node()]);
+
+    sim.set_drive(3, 0, None);
+    if restarts {
+        sim.restart(3);
+    }
+    sim.rest(120).await;
+    assert_eq!(on_drives(&sim, 3, 0..80), 0);
+    assert_eq!(sim.client(0).erase_tenant("acme").await?.unreachable, []);
+    Ok(())
+}
+
+#[test]
+fn an_erasure_names_a_host_whose_drive_cannot_be_written() {
+    story(async || erase_beside_a_faulty_drive(DriveFault::Failed, false).await);
+    story(async || erase_beside_a_faulty_drive(DriveFault::Hung, false).await);
+    story(async || erase_beside_a_faulty_drive(DriveFault::Failed, true).await);
+    story(async || erase_beside_a_faulty_drive(DriveFault::Hung, true).await);
 }

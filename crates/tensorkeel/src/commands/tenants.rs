@@ -83,7 +83,7 @@ pub(super) fn write_outcome(f: &mut fmt::Formatter<'_>, done: &str, outcome: &Er
     write!(f, "{done} it, with {}.", counted(outcome.freed_sessions, "session"))?;
     if !outcome.unreachable.is_empty() {
         let names = Vec::from_iter(outcome.unreachable.iter().map(Name::as_str)).join(", ");
-        write!(f, "\nThese cannot be reached, and erase when they return: {names}")?;
+        write!(f, "\nThese cannot be reached or have a faulty drive, and erase when they can: {names}")?;
     }
     Ok(())
 }

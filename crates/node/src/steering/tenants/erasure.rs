@@ -20,6 +20,8 @@ use super::{Question, Tenants};
 
 const POLL: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// By then a drive that hangs is known to.
+const DRIVES_PATIENCE: Duration = Duration::from_secs(6);
 
 /// A call that may make a record. An erasure waits until this is dropped.
 pub(crate) struct Write<'a>(&'a Tenants, Tenant);
@@ -74,11 +76,11 @@ impl Tenants {
         })
     }
 
-    /// Returns the members that do not answer, and the former ones, which cannot be asked.
+    /// Returns the members that do not answer or may have something left, and the former ones, which cannot be asked.
     async fn tell_all(&self, question: Question, deadline: Instant) -> Result<BTreeSet<Name>> {
         let mut silent = BTreeSet::new();
         for (name, answer) in self.ask_all(question, deadline).await {
-            silent.extend(answer.transpose()?.is_none().then_some(name));
+            silent.extend(answer.transpose()?.is_none_or(|left| !left.is_empty()).then_some(name));
         }
         silent.extend(self.catalog.departed().await.map_err(|it| Error::Unavailable(it.to_string()))?);
         Ok(silent)
@@ -91,21 +93,29 @@ impl Tenants {
         {
             sleep(POLL).await;
         }
-        self.clear_drives_after(tenant, async || self.writes.borrow().contains_key(tenant), deadline).await
+        if self.is_erasing_after(tenant, async || self.writes.borrow().contains_key(tenant), deadline).await?
+        {
+            self.store.disks().erase_within(tenant.root());
+        }
+        Ok(())
     }
 
-    pub(super) async fn purge(&self, tenant: &Tenant, deadline: Instant) -> Result<()> {
-        self.clear_drives_after(tenant, async || self.sessions.doubt_within(tenant.root()).await, deadline)
-            .await
+    /// Returns whether the drives keep nothing of it. A fragment that arrives later is left to the marks.
+    pub(super) async fn purge(&self, tenant: &Tenant, deadline: Instant) -> Result<bool> {
+        self.is_erasing_after(tenant, async || self.sessions.doubt_within(tenant.root()).await, deadline)
+            .await?;
+        let (now, is_erasing) = (Instant::now(), || self.rules.of_tenant(tenant).is_erasing);
+        let until = now + DRIVES_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
+        Ok(self.store.disks().purge(tenant.root(), is_erasing, until).await)
     }
 
-    /// It does nothing once the erasure has ended. A fragment that arrives later is left to the marks.
-    async fn clear_drives_after(
+    /// Whether the erasure is still under way once this node is not busy. What is written after its end is to stay.
+    async fn is_erasing_after(
         &self,
         tenant: &Tenant,
         is_busy: impl AsyncFn() -> bool,
         deadline: Instant,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let is_erasing = || self.rules.of_tenant(tenant).is_erasing;
         while is_erasing() && is_busy().await {
             if Instant::now() + POLL >= deadline {
@@ -113,10 +123,7 @@ impl Tenants {
             }
             sleep(POLL).await;
         }
-        if is_erasing() {
-            self.store.disks().erase_within(tenant.root());
-        }
-        Ok(())
+        Ok(is_erasing())
     }
 
     /// Opens each erased tenant again on this node, once that is safe.

@@ -52,7 +52,7 @@ pub(super) enum Question {
     Write,
     /// Adopt these rules, and if the tenant is being erased, answer once its writes have ended.
     Adopt(Tenant, Rules),
-    /// Its records have been freed. Answer once nothing of it is left.
+    /// Its records have been freed. Answer once nothing of it is left, or with the tenant if a drive may keep some.
     Purge(Tenant),
     /// Add these to the totals.
     Count(BTreeMap<Tenant, ByteHours>),
@@ -103,7 +103,10 @@ impl Tenants {
             Question::Write => _ = spawn_local(async move { self.write_counts().await }).await,
             Question::Count(used) => self.count(used),
             Question::Adopt(tenant, rules) => self.adopt(&tenant, rules, deadline).await?,
-            Question::Purge(tenant) => self.purge(&tenant, deadline).await?,
+            Question::Purge(tenant) => {
+                let is_gone = self.purge(&tenant, deadline).await?;
+                return Ok(Vec::from_iter((!is_gone).then(|| TenantInfo::new(tenant))));
+            }
         }
         Ok(Vec::new())
     }

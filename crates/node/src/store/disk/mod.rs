@@ -415,6 +415,27 @@ impl Disks {
         self.holder.change(|inventory| inventory.clear_within(scope));
     }
 
+    /// The same once the drives are open. Returns whether they have erased those by `until`, or are at it without a fault.
+    pub(crate) async fn purge(&self, scope: &Namespace, is_due: impl Fn() -> bool, until: Instant) -> bool {
+        let is_known = || self.has_cleared_former.get() && (!self.has_drives || self.holder.has_found_all());
+        while !is_known() && Instant::now() < until {
+            sleep(FLUSH_POLL).await;
+        }
+        if is_due() {
+            self.erase_within(scope);
+        }
+        let Some(drives) = self.holder.drives() else { return is_known() && !self.has_drives };
+        let (was_known, holder) = (is_known(), self.holder.clone());
+        // Only a try shows whether a drive takes writes. One that hangs would keep the thread.
+        if drives.hung_drives() == 0 {
+            let erase = spawn_blocking(move || holder.drives().map_or(Ok(()), Drives::erase_removed));
+            if let Ok(outcome) = timeout_at(until, erase).await {
+                return was_known && outcome.flatten().is_ok() && !drives.cannot_erase();
+            }
+        }
+        was_known && !drives.cannot_erase()
+    }
+
     /// Each of `quotas` is a share of memory, and allows the same share of the drives.
     pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>, of_tenants: BTreeMap<Namespace, u64>) {
         let share =
