@@ -65,7 +65,7 @@ Each is described as it was then, and some rows overlap.
 | time-namespace-without-proc | An engine in a time namespace without `/proc` misreads deadlines, so with its clock behind every call expires before it starts | not yet tried |  |
 | dead-nodes-arena-stays | After a node restarts, its whole old arena stays allocated while any engine is stopped or has no `/proc`, which doubles the host's memory | open | `dead-nodes-arena-stays` |
 | reloaded-tensor-pins-model | A tensor that an engine keeps from a reload of weights pins that whole model in the node's memory until it is dropped | not yet tried |  |
-| late-open-recreates-freed-session | The open of a turn that fell back can land after the session's free, and makes an empty session that stays until eviction overtakes it, so for ever in a cluster that never evicts | open | `late-open-recreates-freed-session` |
+| late-open-recreates-freed-session | The open of a turn that fell back can land after the session's free, and makes an empty session that stays until eviction overtakes it, so for ever in a cluster that never evicts | fixed | "Keep a turn's late open from bringing a freed session back" |
 | lost-sessions-stay-listed | Records of which nothing is left stay in the directory while any of their holders is away, and until their age has doubled if the owner fails just after a hint | not yet tried |  |
 | shared-shard-stored-twice | Shared weight files that an earlier release doubled stay doubled, and under a limit that `statvfs` does not show each try of a repair writes its part again | not yet tried |  |
 | soak-with-disks-grows | No soak with disks has passed: etcd gains keys up to a bound, and on 64 hosts memory and descriptors grew for reasons that were not traced | open | `soak-with-disks-grows` |

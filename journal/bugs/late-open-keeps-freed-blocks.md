@@ -41,6 +41,6 @@ The sender cannot take an open back, so the shard must refuse it, or the chain m
 | A turn's open is provisional until its handle is used, and a provisional session adopts no chain | A stored field, and a commit when a later turn resolves by keys before it appends |
 
 Neither was built. The shard [remembers the free](../attachments.md#remembering-frees) and lets the open land, as the documents allow, but that session adopts nothing. So the sender needs no position.
-The empty session stays until eviction overtakes it.
+That left an empty session, so the shard [now refuses the open](late-open-recreates-freed-session.md).
 
 `a_turn_s_open_that_lands_after_the_free_does_not_keep_its_blocks` fails without the fix. It also covers a first turn, whose free finds no session.

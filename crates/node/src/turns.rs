@@ -113,7 +113,9 @@ impl Turns {
             SessionRequest::Overlap(outline) => {
                 Box::pin(sessions.overlap(outline, deadline)).await.map(Response::Overlap)
             }
-            SessionRequest::IsDown(slot) => Ok(Response::IsDown(self.directory.is_down(slot))),
+            SessionRequest::IsDown(slot) => {
+                Ok(Response::IsDown(sessions.tell_turn(slot, self.directory.is_down(slot))))
+            }
             SessionRequest::ResolveStale(name, query, limit) => {
                 let session = SessionId { name, namespace: query.namespace.clone() };
                 Box::pin(self.stale_reads.resolve(engine, session, &query, purpose(limit), deadline))

@@ -42,13 +42,14 @@ pub(crate) struct Ranks {
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
     searches: Searches,
+    sessions: Rc<Sessions>,
     writes: Writes,
 }
 
 impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>, directory: Rc<Directory>) -> Self {
         let (agreement, fallbacks) = (Agreement::new(), Fallbacks::new(directory));
-        let (opens, rosters) = (Opens::new(sessions), Rc::<Rosters>::default());
+        let (opens, rosters) = (Opens::new(sessions.clone()), Rc::<Rosters>::default());
         let namesakes = Rc::<Namesakes>::default();
         Self {
             writes: Writes::new(opens.clone(), rosters.clone(), namesakes.clone(), fallbacks.clone()),
@@ -57,6 +58,7 @@ impl Ranks {
             opens,
             rosters,
             searches: Searches::new(agreement.clone()),
+            sessions,
             agreement,
         }
     }
@@ -92,7 +94,8 @@ impl Ranks {
                 Ok(self.agreement.read(engine, part, &session, serve(read, deadline).await?))
             }
             JointRequest::GivesUp(subject, slot) => {
-                Ok(Response::IsDown(self.fallbacks.gives_up(subject, slot, part)))
+                let gives_up = self.fallbacks.gives_up(subject, slot, part);
+                Ok(Response::IsDown(self.sessions.tell_turn(slot, gives_up)))
             }
             JointRequest::Write(write) => {
                 let store = async |request, deadline| {

@@ -17,6 +17,7 @@ mod holdings;
 mod inspection;
 mod key_uses;
 mod moves;
+mod opening;
 mod overlap;
 mod prefix;
 mod records;
@@ -60,9 +61,7 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
-use tensorkeel_protocol::state::{
-    Anchor, Command, KnownChunks, Reply, Session, SessionOp, ShardState, Verdict,
-};
+use tensorkeel_protocol::state::{Anchor, Command, Reply, Session, SessionOp, ShardState, Verdict};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -88,6 +87,7 @@ pub(crate) struct Sessions {
     doubts: Doubts,
     hints: Hints,
     key_uses: key_uses::KeyUses,
+    opens: opening::Opens,
     owed_links: OwedLinks,
     parts: cuts::Parts,
     shared_views: shared_views::SharedViews,
@@ -139,6 +139,7 @@ impl Sessions {
             doubts,
             hints,
             key_uses: Default::default(),
+            opens: Default::default(),
             owed_links,
             parts,
             shared_views: Default::default(),
@@ -185,29 +186,6 @@ impl Sessions {
     /// The size of the blocks that the copy here lists.
     pub(crate) fn bytes(&self, session: &SessionId) -> u64 {
         self.holdings.with_copy(session, SessionCopy::listed_bytes).unwrap_or(0)
-    }
-
-    pub(crate) async fn open(
-        self: &Rc<Self>,
-        session: &SessionId,
-        purpose: Purpose,
-        deadline: Instant,
-    ) -> Result<Handle> {
-        let lock = self.lock(session, deadline).await?;
-        // A notice may cut or remove the copy before the reply comes.
-        let known =
-            self.holdings.with_copy(session, |copy| copy.chunks().iter().map(|it| it.chunk).collect());
-        let known: Vec<_> = known.unwrap_or_default();
-        let op =
-            if known.is_empty() { SessionOp::Open } else { SessionOp::OpenKnowing(KnownChunks::of(&known)) };
-        let (command, holdings) = (Command::Session(session.clone(), op.clone()), self.holdings.clone());
-        let apply = move |mut reply: Reply| {
-            reply.restore(known);
-            holdings.replied(lock.session(), &op, &reply, &[]);
-            (reply, lock)
-        };
-        let (reply, _lock) = self.directory.commit(session.slot(), command, deadline, apply).await?;
-        self.opened(session, &reply, purpose, deadline)
     }
 
     /// The handle that the reply to an open or a fork gives.

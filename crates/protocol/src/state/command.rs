@@ -173,6 +173,8 @@ pub enum SessionOp {
     /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
+    ///
+    /// It creates no session of a name that has been freed lately, since it may have been sent before that.
     OpenKnowing(KnownChunks),
     /// As `Expire`, but so many of its first blocks have been used by their keys, and stay.
     ExpireAfter(u32, Box<Seen>),

@@ -39,8 +39,13 @@ impl Frees {
 
     /// Whether `id` may have been freed after the position `after`.
     pub(super) fn may_have_freed(&self, id: &SessionId, after: Stamp) -> bool {
+        after < self.forgotten_until || self.has(id)
+    }
+
+    /// Whether it remembers a free of `id`.
+    pub(super) fn has(&self, id: &SessionId) -> bool {
         let name = id.hash_key();
-        after < self.forgotten_until || self.recent.get(&name).or(self.earlier.get(&name)).is_some()
+        self.recent.get(&name).or(self.earlier.get(&name)).is_some()
     }
 
     pub(super) fn insert(&mut self, (at, now): (Stamp, ShardTime), id: &SessionId) {

@@ -257,6 +257,11 @@ impl ShardState {
             {
                 Verdict::Conflict
             }
+            Command::Session(id, SessionOp::OpenKnowing(_))
+                if self.sessions.get(id).is_none() && self.frees.has(id) =>
+            {
+                Verdict::Missing
+            }
             Command::Session(id, op) | Command::Keyed(id, op, _) => {
                 let verdict =
                     self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify);

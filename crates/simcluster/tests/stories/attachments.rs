@@ -297,7 +297,12 @@ async fn open_after_the_free(is_first_turn: bool) -> Result<()> {
     sim.heal();
     sim.rest(10).await;
 
-    assert_eq!(sim.cache(0).home(&name).await?.as_str(), sim.name(4), "the open has not landed");
+    assert!(matches!(sim.cache(0).home(&name).await, Err(Error::Miss(_))), "the session is back");
+    assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
+
+    assert!(!sim.cache(4).turn(&name).await?.fell_back());
+    sim.rest(10).await;
+    assert_eq!(sim.cache(0).home(&name).await?.as_str(), sim.name(4));
     assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
     Ok(())
 }
