@@ -29,7 +29,7 @@ Each is described as it was then, and some rows overlap.
 | two-losses-miss-despite-parity | When two hosts are wiped at once, blocks are missed although the drives have enough parity | open | `two-wipes-leave-chunks-unrepaired` shows its probable cause, not the misses |
 | bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | not yet tried |  |
 | drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | not yet tried | For a session that was never opened, one try left nothing 5 s after the drop. An `Unconfirmed` free is not tried |
-| cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | open | `cut-blocks-stay-without-room` |
+| cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-erased-while-shard-down | A new fork loses its inherited blocks on the drives if its parent is freed and its own shard stays down for over 30 s | not yet tried |  |
 | snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | not yet tried |  |
 | many-forks-never-migrate | A prompt with over 256 forks on one host never moves, so a shortage there can evict those sessions while other hosts are empty | not yet tried |  |
@@ -141,7 +141,7 @@ Each is described as it was then, and some rows overlap.
 | turn-skips-other-sessions | Then: No such limit; not looking there was a known issue. Since: A turn looks in other sessions "only if it would otherwise miss a fifth of them", for 100 ms | open | `turn-misses-other-sessions` |
 | etcd-rollback-is-assumed-away | Then: Assumed only that etcd and the disks "are not all rolled back to an earlier moment together". Since: Assumes that "etcd keeps what it has acknowledged". A rollback is refused only once a witness asks, and its disk must not be *lost* with etcd | open | `etcd-rollback-without-witness` |
 | rollback-witness-expires | Then: No limit in the promise. Since: "A note counts for at least two hours and 1,024 starts of nodes" | not yet tried |  |
-| cut-blocks-need-room | Then: Freed and truncated blocks are discarded "beginning within two minutes"; the exception was a known issue. Since: Cut blocks "take up to a minute more, and need room to copy the rest, in memory and with its parity on the drives" | open | `cut-blocks-stay-without-room` |
+| cut-blocks-need-room | Then: Freed and truncated blocks are discarded "beginning within two minutes"; the exception was a known issue. Since: Cut blocks "take up to a minute more, and need room to copy the rest, in memory and with its parity on the drives" | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-may-lose-its-blocks | Then: If a holder erases a fork's fragments, "the others then make them again within seconds" (disks.md). Since: A new fork may lose them "if its parent is freed and its shard stays down for over 30 s" | not yet tried |  |
 | silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | not yet tried |  |
 | silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | not yet tried |  |

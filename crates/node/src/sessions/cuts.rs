@@ -3,6 +3,8 @@
 //! Such a call lists a *part* of the chunk, and waits for nothing: the drives keep a chunk whole while any session lists
 //! a part of it. Soon after, the session's home copies the part to a chunk of its own, sees that on the drives, and has it
 //! listed instead. The shard's owner does the same for the parts that a home leaves.
+//!
+//! If that takes too long, the holders erase the chunk all the same. The copy is then still made while any memory has the bytes.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

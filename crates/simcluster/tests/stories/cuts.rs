@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
-use tensorkeel_client::Session;
+use tensorkeel_client::{Blocks, Session};
 use tensorkeel_simcluster::{DriveFault, LinkFault, Shape, Sim, blocks, key, story};
 use tokio::time::sleep;
 
@@ -211,5 +211,67 @@ fn blocks_that_are_cut_off_leave_the_drives_although_a_holder_stays_away() {
         sim.rest(120).await;
 
         check_erased(&sim)
+    });
+}
+
+#[test]
+fn blocks_that_are_cut_off_leave_the_drives_although_their_chunk_cannot_be_restored() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+        sim.cache(0).open("truncated").await?.append(blocks(0..16)).await?;
+        try_join_all((0..4).map(|host| sim.terminate(host))).await?;
+        (2..4).try_for_each(|host| sim.wipe_drives(host))?;
+        (0..4).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+
+        // The new blocks keep the session listed.
+        sim.cache(0).open("truncated").await?.replace_from(2, blocks(200..204)).await?;
+        assert!(check_erased(&sim).is_err());
+        sim.rest(180).await;
+
+        assert_eq!(sim.cache(0).open("truncated").await?.len(), 6);
+        check_erased(&sim)
+    });
+}
+
+/// All memory of every host stays pinned for as long as the result lives.
+async fn pin_all_memory(sim: &Sim) -> Result<Vec<Blocks>> {
+    let mut views = Vec::new();
+    for host in sim.running() {
+        let filler = sim.cache(host).open(&sim.name(host)).await?;
+        for len in [1 << 20, 64 << 10, 4 << 10] {
+            let next = || key((1 + host as u64) << 32 | u64::from(filler.len()));
+            while filler.append(vec![(next(), vec![0; len].into())]).await.is_ok() {
+                views.push(filler.resolve().await?);
+            }
+        }
+    }
+    Ok(views)
+}
+
+#[test]
+fn blocks_that_are_cut_off_leave_the_drives_although_no_host_has_room_and_a_fork_keeps_its_parent_s() {
+    story(async || {
+        let (sim, truncated) = written().await?;
+        let kept = truncated.resolve().await?;
+        let views = (sim.cache(0).read("parent").await?, pin_all_memory(&sim).await?);
+
+        truncated.truncate(2).await?;
+        sim.cache(0).fork("parent", "child", Some(2)).await?;
+        sim.rest(180).await;
+
+        for host in sim.running() {
+            assert_eq!(sim.blocks_on_drives(host)?.range(2..16).count(), 0, "on host {host}");
+        }
+        drop(views);
+        for host in sim.running() {
+            sim.cache(host).free(&sim.name(host)).await?;
+        }
+        sim.rest(60).await;
+        drop(kept);
+        sim.flush_memory().await?;
+        assert_eq!(lens(&sim, 1).await?, [2, 2]);
+        assert_eq!(sim.cache(1).read("parent").await?.len(), 16);
+        Ok(())
     });
 }

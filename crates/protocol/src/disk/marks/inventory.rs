@@ -2,6 +2,7 @@
 
 mod claimants;
 mod eviction;
+mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, Namespace, Slot, Stripe};
 
 use self::claimants::Claimants;
+use self::parts::Parts;
 use super::mirror::Mirror;
 use super::pace::MAX_PERIOD;
 use super::{Changes, Fingerprint, RecordKey, Span};
@@ -31,6 +33,7 @@ pub struct Inventory {
     mirror: Mirror,
     doubts: BTreeMap<Fingerprint, Doubt>,
     claimants: Claimants,
+    parts: Parts,
     /// The chunks that a record may yet list [in place of another](Claim::replaces), with that one and the time of the claim.
     copies: BTreeMap<(Fingerprint, RecordKey), (Fingerprint, Time)>,
     /// Each with the size of its fragments. An empty place is used again.
@@ -412,7 +415,8 @@ impl Inventory {
         let for_each_stripe = |(stored, key): (Stored, _)| {
             self.stripes_of(stored.id).map(move |stripe| (Stored { stripe, ..stored.clone() }, key))
         };
-        chunks.into_iter().flat_map(fragments).flat_map(for_each_stripe).collect()
+        let chunks = chunks.into_iter().filter(|(chunk, _)| !self.parts.is_overdue(*chunk));
+        chunks.flat_map(fragments).flat_map(for_each_stripe).collect()
     }
 
     /// What to tell a holder that is given a fragment of `chunk`, so that it keeps its place in the order of eviction.
@@ -511,7 +515,8 @@ impl Inventory {
     }
 
     pub(super) fn apply(&mut self, now: Time, Changes { marks, gone, .. }: Changes) {
-        for mark in marks {
+        for mut mark in marks {
+            self.parts.mark(mark.record, std::mem::take(&mut mark.parts));
             let (key, reported) = (mark.record, self.age(now).before(mark.idle));
             // What is listed already can be in doubt only by a claim.
             for chunk in &mark.chunks[self.mirror.unchanged(&mark)..] {
@@ -525,6 +530,7 @@ impl Inventory {
             self.doubt(now, key, dropped);
         }
         for key in gone {
+            self.parts.mark(key, Vec::new());
             let dropped = self.mirror.unmark(key);
             self.doubt(now, key, dropped);
         }

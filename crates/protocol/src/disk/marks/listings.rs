@@ -28,6 +28,7 @@ struct Listing {
     used: ShardTime,
     is_pinned: bool,
     chunks: Vec<(Stripe, Fingerprint)>,
+    parts: Vec<(Stripe, Fingerprint)>,
 }
 
 impl Listings {
@@ -51,7 +52,10 @@ impl Listings {
             return;
         }
         let is_pinned = record.retention == Retention::Pinned;
+        let parts = record.chunks.iter().filter(|chunk| chunk.cut.is_part() && id.as_chain().is_none());
+        let mut parts = Vec::from_iter(parts.filter_map(|chunk| Some((chunk.stripe?, chunk.id.into()))));
         let mut sum = [key.0, record.used.0, is_pinned.into()].into_iter().fold(0, mix);
+        sum = parts.iter().map(|(_, chunk): &(_, Fingerprint)| chunk.0).fold(sum, mix);
         for run in chunks.chunk_by(|a: &(_, Fingerprint), b| a.0 == b.0) {
             sum = run.iter().map(|(_, chunk)| chunk.0).fold(sum, mix);
             let tag = self.by_stripe.entry((run[0].0, key)).or_default();
@@ -60,8 +64,9 @@ impl Listings {
         // Records that share a key count as one.
         let listing = self.records.entry(key).or_default();
         chunks.append(&mut listing.chunks);
+        parts.append(&mut listing.parts);
         let is_pinned = listing.is_pinned || is_pinned;
-        *listing = Listing { used: listing.used.max(record.used), is_pinned, chunks };
+        *listing = Listing { used: listing.used.max(record.used), is_pinned, chunks, parts };
     }
 
     /// There is no reply if the ask is not within this shard. `stripes` are those of its question, and `now` is the shard's time.
@@ -99,7 +104,8 @@ impl Listings {
             if known.binary_search(&(record, tag)).is_err() {
                 let listing = &self.records[&record];
                 let (idle, is_pinned) = (now.since(listing.used), listing.is_pinned);
-                let mark = Mark { record, tag, idle, is_pinned, chunks: listing.of(stripes).collect() };
+                let (all, parts) = (within(&listing.chunks, stripes), within(&listing.parts, stripes));
+                let mark = Mark { record, tag, idle, is_pinned, chunks: all, parts };
                 chunks += mark.chunks.len();
                 marks.push(mark);
             }
@@ -113,10 +119,8 @@ impl Listings {
     }
 }
 
-impl Listing {
-    fn of(&self, stripes: &[Stripe]) -> impl Iterator<Item = Fingerprint> {
-        self.chunks.iter().filter(|(stripe, _)| stripes.binary_search(stripe).is_ok()).map(|(_, it)| *it)
-    }
+fn within(chunks: &[(Stripe, Fingerprint)], stripes: &[Stripe]) -> Vec<Fingerprint> {
+    chunks.iter().filter(|(stripe, _)| stripes.binary_search(stripe).is_ok()).map(|(_, it)| *it).collect()
 }
 
 /// Most of the words are hashes already.

@@ -14,6 +14,7 @@
 //! | A copy's claim lasts while the record lists its original | a replacement that is committed late |
 //! | A census counts only the states that a backup has confirmed since it began | a deposed owner |
 //! | A silent shard holds up an erasure only for a while, unless the holder has not heard all shards since its start | a dead shard |
+//! | A chunk that no record lists whole is erased after a while | a part that cannot be copied |
 
 mod inventory;
 mod listings;
@@ -108,6 +109,8 @@ struct Mark {
     is_pinned: bool,
     /// In its order.
     chunks: Vec<Fingerprint>,
+    /// Those of them of which it uses only the first blocks.
+    parts: Vec<Fingerprint>,
 }
 
 impl RecordKey {

@@ -165,6 +165,9 @@ impl Round {
         }
         let census = Census { as_of: self.as_of, silent: &self.silent };
         self.swept = self.is_census.then(|| inventory.sweep(now, census, self.swept)).flatten();
+        if self.swept.is_none() {
+            inventory.sweep_parts(now, census);
+        }
         self.swept.is_some()
     }
 }
