@@ -59,9 +59,9 @@ Each is described as it was then, and some rows overlap.
 | hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried |  |
 | two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | not yet tried |  |
 | multiconnector-drops-handshake | `MultiConnector` passes on only its first child's handshake, so ours and NIXL's cannot both be its children (by reading), and a decoder of another namespace then waits out `timeout` for each request | fixed | [Journal](bugs/vllm-dies-beside-nixl.md) |
-| abort-fix-untried-with-ranks | The fix for a client that hangs up during LMCache's load, which ended vLLM, was never run with several ranks or with vLLM's own copy of that connector, so the crash may remain there (suspected) | not yet tried |  |
+| abort-fix-untried-with-ranks | The fix for a client that hangs up during LMCache's load, which ended vLLM, was never run with several ranks or with vLLM's own copy of that connector, so the crash may remain there (suspected) | no bug | It did not happen with two ranks, in 99 aborts at random times and 629 right answers. vLLM's own copy of that connector is not ours, and was not tried |
 | other-connectors-untried-beside-ours | Three bugs gave wrong tokens with LMCache beside our connector under `MultiConnector`, two of them fixed for LMCache alone, and no other connector was tried (suspected) | fixed | It showed with NIXL's. [Journal](bugs/vllm-saves-another-connectors-pages.md) |
-| reset-refused-beside-other-connector | Under `MultiConnector`, another connector's load still makes a reset of the cache return false, and a forced one raise; the limit is vLLM's own | not yet tried |  |
+| reset-refused-beside-other-connector | Under `MultiConnector`, another connector's load still makes a reset of the cache return false, and a forced one raise; the limit is vLLM's own | no bug | It showed, in 1 of 16 forced resets without our connector too. The limit is vLLM's own, and the answers stayed right |
 | time-namespace-without-proc | An engine in a time namespace without `/proc` misreads deadlines, so with its clock behind every call expires before it starts | not yet tried |  |
 | dead-nodes-arena-stays | After a node restarts, its whole old arena stays allocated while any engine is stopped or has no `/proc`, which doubles the host's memory | open | `dead-nodes-arena-stays` |
 | reloaded-tensor-pins-model | A tensor that an engine keeps from a reload of weights pins that whole model in the node's memory until it is dropped | not yet tried |  |
@@ -83,12 +83,12 @@ Each is described as it was then, and some rows overlap.
 | overload-by-keys-misses-untraced | At twice the load by keys, 18% of the blocks were missed with no turn shed, and the cause was not traced | not yet tried |  |
 | waiting-resolves-test-failed-once | The test that resolves by keys wait for each other and miss nothing failed once, for a cause that is unknown (suspected) | not yet tried |  |
 | refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | not yet tried |  |
-| one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | not yet tried |  |
+| one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
 | backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | not yet tried |  |
 | doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | not yet tried |  |
 | spent-latest-is-never-returned | A model in which an engine published a version called `latest` before the fix can never have that alias | not yet tried |  |
-| picker-undoes-a-move | If a session's name exists in two namespaces, a restart of the picker or a move of the unused session sends turns to the wrong host | not yet tried |  |
+| picker-undoes-a-move | If a session's name exists in two namespaces, a restart of the picker or a move of the unused session sends turns to the wrong host | open | `picker-undoes-a-move` |
 | checker-excuses-real-failures | `tensorkeel check` excuses every miss by keys during any partition and every fallback during a node's own stall, and in guests nearly every timeout; its newer faults begin only after the short checks have ended | not yet tried | Its excuses of `shed` and `stale` are [narrowed](bugs/any-fault-excuses-shed-and-stale.md). The others stay |
 
 ## From the journal of decisions
@@ -112,7 +112,7 @@ Each is described as it was then, and some rows overlap.
 | harbor-by-keys-with-disks-misses | Without any fault, 400 hosts by keys with disks on a saturated machine missed 2.6 million blocks in one run, and 15,805 in a later one | not yet tried |  |
 | bystanders-miss-under-faults | Through drains, a partition and power loss on 25 machines, 0.21% of blocks were missed, nearly half by sessions that no fault touched, and misses were not judged | not yet tried |  |
 | write-debt-evicts-beside-room | A host that is over its `cache_write_budget` pauses migration, so it evicts only copies although another host has room | not yet tried |  |
-| aborted-turn-loses-the-state | A hybrid's turn that is aborted after its first blocks has already cut the old state, so the next turn goes back to a milestone | not yet tried |  |
+| aborted-turn-loses-the-state | A hybrid's turn that is aborted after its first blocks has already cut the old state, so the next turn goes back to a milestone | open | `aborted-turn-loses-the-state` |
 | drives-evict-before-they-hear-of-frees | With over 16 owners, drives that turn over within seconds evict live sessions while freed blocks remain, against docs/disks.md | not yet tried |  |
 | slow-link-turn-failed | With one link at 10 Mbit/s, one turn failed or missed a block; the script could not then tell that from wrong bytes, and no cause is given | not yet tried |  |
 | degraded-host-is-still-used | Drive groups, migration and the spreading of weights ignore the degraded mark, turns wait for what only that host has, and a link of 1 Gbit/s is never marked | not yet tried |  |
@@ -188,7 +188,7 @@ Each is described as it was then, and some rows overlap.
 | tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | open | `tenants-escape-namespace-quota` |
 | tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | no bug | By reading: only quotas promise to keep tenants apart. The command's help and docs/tenants.md say that it sets both limits |
 | tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | fixed | [Later turns are cached](bugs/tenants-share-forgets-its-demand.md). The first is still refused, as the manual says |
-| sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | not yet tried |  |
+| sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | open | `sglang-stops-storing-for-everybody` |
 | kv-events-store-prompts | Turning on vLLM's KV events stores prompts' tokens where any user of a node can read them, and shared ones outlast a free | not yet tried |  |
 | data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | no bug | By reading: Only the cache's records are promised encryption, once a key is given. docs/security.md and docs/tenants.md say so |
 | flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | no bug | By reading, the page was wrong: a node can only discard. docs/tenants.md now says what the flash needs to forget |

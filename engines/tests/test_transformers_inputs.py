@@ -309,6 +309,17 @@ def test_a_model_whose_tokens_attend_to_later_ones_shares_nothing(hosts):
     assert take_turn(there, tokens[:70] + prompt("another end", 30))[1] == 0
 
 
+def test_a_model_whose_layers_were_made_to_attend_both_ways_shares_nothing(hosts):
+    model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt("layers both ways", 100)
+    for layer in model.model.layers:
+        layer.self_attn.is_causal = False
+    here, there = hosts(model)
+    take_turn(here, tokens)
+    untouched, _ = hosts(AutoModelForCausalLM.from_pretrained(TINY))
+
+    assert [take_turn(sessions, tokens)[1] for sessions in (there, untouched)] == [0, 0]
+
+
 def test_the_positions_of_a_picture_do_not_pass_to_the_next_conversation(hosts):
     torch.manual_seed(0)
     rope = {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [4, 6, 6]}
@@ -596,6 +607,10 @@ def with_another_scale(model):
     return patch.object(model.model.layers[0].self_attn, "scaling", 1.0)
 
 
+def with_another_flag(model):
+    return patch.object(model.model.layers[0].self_attn, "is_causal", False)
+
+
 def with_another_layer(model):
     return patch.dict(model.model.layers[0].mlp._modules, act_fn=torch.nn.Tanh())
 
@@ -606,7 +621,7 @@ def with_another_layer(model):
         *(trained, with_one_row_written, steered, steered_from_outside, with_another_forward),
         *(with_a_patched_class, with_a_patched_function, with_another_scale, with_another_layer),
         *(with_another_function_of_torch, with_a_patched_method_of_tensors, in_a_mode),
-        with_another_models_function,
+        *(with_another_models_function, with_another_flag),
     ],
 )
 def test_a_model_shares_only_while_it_is_as_its_namespace_says(hosts, changed, caplog):

@@ -38,6 +38,24 @@ def test_many_agents_take_turns_on_one_thread(shared_cluster: tk.LocalCluster, n
     asyncio.run(main())
 
 
+def test_a_stream_whose_wait_was_cancelled_does_not_end_as_if_it_were_whole(
+    lone_node: tk.LocalCluster,
+) -> None:
+    async def main() -> None:
+        session = await (await aio.connect(lone_node.socket(0))).cache("model").open("agent")
+        await session.append(*fresh(1))
+        stream = session.stream()
+        lone_node.pause(0)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(stream.batches()), 0.05)
+        lone_node.resume(0)
+
+        with pytest.raises(tk.Unavailable, match="cancelled"):
+            await anext(stream.batches())
+
+    asyncio.run(main())
+
+
 def test_a_waiting_call_leaves_the_loop_free_and_can_be_cancelled(lone_node: tk.LocalCluster) -> None:
     async def main() -> None:
         session = await (await aio.connect(lone_node.socket(0))).cache("model").open("agent")

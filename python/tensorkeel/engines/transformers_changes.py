@@ -20,7 +20,9 @@ from tensorkeel.engines.fingerprints import Watch, digest_of, hash_of
 from tensorkeel.engines.patches import LIBRARIES, Patches, is_known, package_of
 
 _FOLDERS_CODE = "transformers_modules"
-_INCIDENTAL = re.compile(r"^_|cached|_token_id$")
+_INCIDENTAL = re.compile(
+    r"^_|cached|_token_id$|^output_|^(training|gradient_checkpointing|use_cache|return_dict)$"
+)
 # By these, `compressed_tensors` decides how a layer rounds.
 _ROUNDING = ("quantization_scheme", "quantization_status", "quantization_enabled")
 _LOOKING = threading.Lock()
@@ -93,7 +95,9 @@ def _source(code: Any) -> str:
 
 def _numbers(owner: Any) -> list[tuple[str, float]]:
     items = vars(owner).items()
-    return sorted(item for item in items if type(item[1]) in (int, float) and not _INCIDENTAL.search(item[0]))
+    return sorted(
+        item for item in items if type(item[1]) in (bool, int, float) and not _INCIDENTAL.search(item[0])
+    )
 
 
 def _attributes(module: Any) -> dict[str, object]:

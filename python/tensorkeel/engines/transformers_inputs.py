@@ -38,7 +38,7 @@ class Rules:
         self.model, self.config = inner, inner.config
         self.placeholders = _placeholders(inner.config.to_dict())
         """The tokens that stand for a picture or a sound, whichever it is."""
-        self.max_tokens = _max_tokens(inner.config.get_text_config(decoder=True))
+        self.max_tokens = _max_tokens(inner.config.get_text_config(decoder=True)) if _is_causal(inner) else 0
         """Beyond this length the keys of each token depend on those that follow."""
         self._tuned = [one for one in model.modules() if hasattr(one, "adapter_layer_names")]
         self.adapters = self._adapters()
@@ -309,6 +309,12 @@ def _is_noisy(module: Any) -> bool:
         isinstance(value, float) and value > 0 and _NOISE.fullmatch(name)
         for name, value in vars(module).items()
     )
+
+
+def _is_causal(model: Any) -> bool:
+    """A decoder is made into an encoder by clearing this flag of its layers."""
+    layers = [one for name, one in model.get_decoder().named_modules() if name.endswith(".self_attn")]
+    return all(getattr(one, "is_causal", True) for one in layers if vars(one).get("layer_idx") is not None)
 
 
 def _max_tokens(config: Any) -> float:
