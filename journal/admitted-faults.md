@@ -230,4 +230,4 @@ Each is described as it was then, and some rows overlap.
 |---|---|---|---|
 | restarted-host-stays-unready | With two racks under load, a restarted host says that it is catching up for 25 s to over a minute | open | `restarted-host-stays-unready` |
 | prune-outlasts-its-timeout | On a host that is cut off, a prune with a timeout of 2.5 s took 4.2 s | fixed | "Rely on saved weights only after fresh proof" |
-| policy-moves-the-only-busy-session | The `sessions` policy moves a node's only busy session, which relieves nobody | open | `policy-moves-the-only-busy-session` |
+| policy-moves-the-only-busy-session | The `sessions` policy moves a node's only busy session, which relieves nobody | fixed | [The entry](bugs/policy-moves-the-only-busy-session.md) |

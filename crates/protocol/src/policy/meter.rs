@@ -20,6 +20,9 @@ const NEWCOMER_AGE: Duration = Duration::from_secs(4);
 /// For this long after a move, a session is not offered for another.
 const COOLING_OFF: Duration = Duration::from_secs(10);
 const MAX_REPORTED_SESSIONS: usize = 12;
+/// A session with this share of a node's turns since the last report, if those are so many, shows the node's load.
+const DOMINANT_SHARE: f64 = 0.75;
+const MIN_TELLING_TURNS: f64 = 4.0;
 /// Sessions slower than this are forgotten.
 const MIN_TURNS_PER_S: f64 = 0.01;
 /// The directory's own upkeep stays below this.
@@ -32,6 +35,8 @@ pub struct Meter {
     shards: BTreeMap<(ShardId, Slot), Counter>,
     pulls: f64,
     newcomers_turns: f64,
+    /// All since the last report.
+    latest_turns: f64,
     lookups: (u64, f64),
     reported: Time,
 }
@@ -68,6 +73,8 @@ struct Pace {
     /// Faded turns, over faded seconds.
     turns: f64,
     seconds: f64,
+    /// Those since the last report.
+    latest_turns: f64,
     counted_until: Time,
     movable_from: Time,
     newcomer_until: Time,
@@ -87,7 +94,9 @@ struct Counter {
 impl Meter {
     /// An engine has appended to `session`.
     pub fn turn(&mut self, now: Time, session: &SessionId) {
+        self.latest_turns += 1.0;
         if let Some(pace) = self.sessions.get_mut(session) {
+            pace.latest_turns += 1.0;
             pace.turns += 1.0;
             pace.on_trial = false;
             self.newcomers_turns += f64::from(now < pace.newcomer_until);
@@ -96,6 +105,7 @@ impl Meter {
             let pace = Pace {
                 turns: 0.0,
                 seconds: 0.0,
+                latest_turns: 0.0,
                 counted_until: now,
                 movable_from: now + MIN_AGE,
                 newcomer_until: now + NEWCOMER_AGE,
@@ -118,6 +128,7 @@ impl Meter {
         let pace = Pace {
             turns: turns_per_s * seconds,
             seconds,
+            latest_turns: 0.0,
             counted_until: now,
             movable_from,
             newcomer_until: now,
@@ -196,6 +207,15 @@ impl Meter {
             self.sessions.values().filter(|pace| now + (NEWCOMER_AGE - MIN_AGE) >= pace.newcomer_until);
         report.turns_per_s =
             self.newcomers_turns / TURN_WINDOW.as_secs_f64() + settled.map(Pace::per_s).sum::<f64>();
+        // Conversations that have ended fade slowly. Beside them, one that is alone would seem worth moving.
+        let all = std::mem::take(&mut self.latest_turns);
+        let awaited: f64 = self.sessions.values().filter(|pace| pace.on_trial).map(Pace::per_s).sum();
+        for pace in self.sessions.values_mut() {
+            let share = std::mem::take(&mut pace.latest_turns) / all.max(1.0);
+            if all >= MIN_TELLING_TURNS && share > DOMINANT_SHARE && now >= pace.movable_from {
+                report.turns_per_s = report.turns_per_s.min(pace.per_s() / share + awaited);
+            }
+        }
         let mut movable: Vec<_> =
             self.sessions.iter().filter(|(_, pace)| now >= pace.movable_from && pace.turns > 1.0).collect();
         movable.sort_unstable_by(|a, b| b.1.per_s().total_cmp(&a.1.per_s()));

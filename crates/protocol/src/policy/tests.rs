@@ -206,6 +206,23 @@ fn sessions_spread_from_a_crowded_host_to_those_with_room() {
 }
 
 #[test]
+fn a_session_that_has_its_host_to_itself_stays_although_others_were_busy_there_before() {
+    let (mut meter, mut load) = (Meter::default(), founded(4, |_| 0.0));
+    for tick in 1..6000 {
+        let (now, busy) = (Time(Duration::from_millis(10 * tick)), session(tick as usize / 700));
+        meter.turn(now, &busy);
+        if tick % 100 == 0 {
+            let whereabouts =
+                |it: &SessionId| if *it == busy { Whereabouts::Here } else { Whereabouts::Gone };
+            let report = meter.report(now, std::iter::empty(), 0, whereabouts, |_| 1);
+            (load.nodes[0].turns_per_s, load.nodes[0].sessions) = (report.turns_per_s, report.sessions);
+
+            assert!(SpreadSessions.propose(&load).is_empty(), "{:?}", load.nodes[0]);
+        }
+    }
+}
+
+#[test]
 fn no_session_is_moved_against_the_router() {
     let mut steered = crowded();
     steered.nodes[1].pulls_per_s = 3.0;
