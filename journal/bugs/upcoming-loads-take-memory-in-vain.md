@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the wanted shards for each preview.
 
-**Limits.** The node does not hear of a cancelled call, and a dropped client keeps its socket open until all its calls are answered. In both cases the memory stays held. That is open, as `cancelled-wait-keeps-memory`.
+**Limits.** A cancelled wait still kept its memory: see [its entry](cancelled-wait-keeps-memory.md).

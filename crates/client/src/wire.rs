@@ -95,6 +95,8 @@ struct Waiter {
     start: u64,
     /// and at which it has left whole.
     end: u64,
+    /// See [`Request::is_cancellable`].
+    is_cancellable: bool,
 }
 
 /// The node's answer, or why there is none.
@@ -155,11 +157,12 @@ impl Wire {
         }
         let change = request.append().zip(length).map(|(append, length)| length.expect(append));
         let is_postponed = state.shedding.postpones(&request);
+        let is_cancellable = request.is_cancellable();
         let start = state.sent_total + state.backlog() as u64;
         let id = state.enqueue(request, deadline_us);
         let end = state.sent_total + state.backlog() as u64;
         state.changes.extend(change.map(|change| (id, change)));
-        state.waiting.insert(id, Waiter { reply, start, end });
+        state.waiting.insert(id, Waiter { reply, start, end, is_cancellable });
         state.unanswered += 1;
         if is_postponed {
             self.flush_within(&mut state, POSTPONED_LINGER);
@@ -402,7 +405,9 @@ impl Drop for Reply<'_> {
         }
         let mut state = self.wire.state.lock();
         self.send(&mut state);
-        state.waiting.remove(&self.id);
+        if state.waiting.remove(&self.id).is_some_and(|waiter| waiter.is_cancellable) {
+            self.wire.post_within(&mut state, Request::Cancel(self.id), LINGER);
+        }
         drop(state);
         // After the close, an answer is either already here or refused to the task.
         self.outcome.close();

@@ -120,7 +120,11 @@ impl Dispatcher {
             Request::Joint(..) | Request::LongSearch(_) => {
                 unreachable!("`serve` makes other requests of these")
             }
-            Request::Reserve(..) | Request::Discard(_) | Request::Release(_) | Request::Verify(..) => {
+            Request::Reserve(..)
+            | Request::Discard(_)
+            | Request::Cancel(_)
+            | Request::Release(_)
+            | Request::Verify(..) => {
                 unreachable!("`engines` answers these itself")
             }
         }

@@ -152,6 +152,8 @@ pub enum Request {
     Joint(Part, JointRequest),
     /// Answered as its search is, or else by [`Response::KnownRuns`].
     LongSearch(Box<LongSearch>),
+    /// Ends the call with this id, if it [can be cancelled](Self::is_cancellable). That is answered, and this is not.
+    Cancel(u64),
 }
 
 impl Request {
@@ -162,6 +164,7 @@ impl Request {
             self,
             Self::Reserve(..)
                 | Self::Discard(_)
+                | Self::Cancel(_)
                 | Self::Release(_)
                 | Self::Verify(..)
                 | Self::Session(_)
@@ -193,6 +196,11 @@ impl Request {
                         | OperatorRequest::Remains(_)
                 )
         )
+    }
+
+    /// Whether it holds memory while it waits for what may never come, so that it must end with its caller.
+    pub fn is_cancellable(&self) -> bool {
+        matches!(self, Self::Weights(WeightsRequest::OpenUpcoming(_)))
     }
 
     /// The reservation that this request uses up. Every request that carries [`NewBlocks`] belongs here.

@@ -1,12 +1,14 @@
 //! Reads one engine's calls and starts them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{AbortHandle, abortable};
 use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{
     Answer, Call, JointRequest, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response,
@@ -44,6 +46,8 @@ struct Connection<S> {
     in_flight_bytes: Cell<usize>,
     listings: Semaphore,
     reads: Rc<Places>,
+    /// The calls under way that can be cancelled, by their ids.
+    cancellable: RefCell<BTreeMap<u64, AbortHandle>>,
 }
 
 /// Serves `engine` until `socket` ends, and gives what it may still be using.
@@ -63,6 +67,7 @@ pub(super) async fn serve(
         service,
         in_flight_bytes: Cell::new(0),
         listings: Semaphore::new(MAX_LISTINGS),
+        cancellable: RefCell::default(),
         reads: Places::new(outbox.clone()),
         outbox,
     });
@@ -114,6 +119,9 @@ impl<S: Service> Connection<S> {
         match request {
             Request::Release(pin) => self.engine.release(pin),
             Request::Discard(draft) => self.engine.discard(draft),
+            Request::Cancel(call) => {
+                self.cancellable.borrow().get(&call).into_iter().for_each(AbortHandle::abort)
+            }
             request if self.in_flight_bytes.get() + weight > MAX_IN_FLIGHT_BYTES => {
                 request.draft().into_iter().for_each(|draft| self.engine.discard(draft));
                 let error = Error::Unavailable("this engine has too many calls under way".into());
@@ -127,7 +135,10 @@ impl<S: Service> Connection<S> {
                 let this = self.clone();
                 let mut call = Box::pin(async move {
                     let draft = request.draft();
-                    let result = this.call(request, deadline_us).await;
+                    let result = match request.is_cancellable() {
+                        true => Box::pin(this.call_unless_cancelled(id, request, deadline_us)).await,
+                        false => this.call(request, deadline_us).await,
+                    };
                     // A call uses up its draft whatever its outcome, even if nobody looked at it.
                     draft.into_iter().for_each(|draft| this.engine.discard(draft));
                     this.in_flight_bytes.update(|bytes| bytes - weight);
@@ -139,6 +150,14 @@ impl<S: Service> Connection<S> {
                 }
             }
         }
+    }
+
+    async fn call_unless_cancelled(&self, id: u64, request: Request, deadline_us: u64) -> Result<Response> {
+        let (call, handle) = abortable(self.call(request, deadline_us));
+        self.cancellable.borrow_mut().insert(id, handle);
+        let outcome = call.await;
+        self.cancellable.borrow_mut().remove(&id);
+        outcome.map_err(|_| Error::Unavailable("the call was cancelled".into()))?
     }
 
     async fn call(&self, request: Request, deadline_us: u64) -> Result<Response> {

@@ -100,3 +100,30 @@ fn a_host_that_waits_outlasts_the_first_publishers_host() {
         futures::try_join!(expect(&sim, 1, &["a", "b"]), publishes).map(drop)
     });
 }
+
+#[test]
+fn a_wait_that_is_cancelled_gives_back_what_it_has_loaded() {
+    story(async || {
+        let sim = Sim::start(slow(3)).await;
+        let (client, is_due) = (sim.client(0).with_timeout(Duration::from_secs(60)), Notify::new());
+        let observer = |it: Progress| _ = (it.stage == Stage::Committing).then(|| is_due.notify_one());
+        let abandoned = async {
+            sim.rest(1).await;
+            tokio::select! {
+                biased;
+                () = is_due.notified() => {}
+                _ = client.publish_with("model", "1", source(&["a", "b"], 9), observer) => unreachable!(),
+            }
+            sim.rest(5).await;
+        };
+        tokio::select! {
+            () = abandoned => {}
+            _ = expect(&sim, 1, &["a", "b"]) => unreachable!(),
+        }
+        sim.rest(15).await;
+
+        let all = (sim.shape().memory_bytes - SHARD_BYTES) as usize;
+        let blocks = Vec::from_iter((0..8).map(|it| tensorkeel_simcluster::block(it, all / 8)));
+        Ok(sim.cache(1).open("agent").await?.append(blocks).await.map(drop)?)
+    });
+}
