@@ -54,7 +54,7 @@ Each is described as it was then, and some rows overlap.
 | large-shard-stalls-on-handover | A large shard answers nothing for seconds when it is split or handed to a host outside its group | open | `a_large_shard_answers_while_it_is_handed_to_an_outsider` |
 | two-rack-takeover-waits-for-copy | With two racks, a large shard whose owner fails waits for a copy of its state | open | `a_takeover_in_one_of_two_racks_waits_for_no_copy` |
 | split-blocks-control-thread | A split still passes over all of a shard's sessions at once, the kind of pass that with a million sessions outlasted the node's leases and cost it its other shards | not yet tried |  |
-| rot-makes-append-full | If memory rots in a session that takes over half of it, storing that session again keeps getting `Full`; the cause is untraced | open | `rot-makes-append-full` |
+| rot-makes-append-full | If memory rots in a session that takes over half of it, storing that session again keeps getting `Full`; the cause is untraced | fixed | [The entry](bugs/rot-makes-append-full.md) |
 | frozen-publisher-blocks-repeat | A publisher that freezes keeps its placement group's lock for 120 s, during which a repeat of that publish fails as `Unavailable` | fixed | `a_repeat_passes_a_frozen_publisher_which_then_ends_well_too` |
 | hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried |  |
 | two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | not yet tried |  |
@@ -155,7 +155,7 @@ Each is described as it was then, and some rows overlap.
 | free-no-longer-waits | Then: A free "waits until every node that answers has let go" of put blocks, and later hits "ask no other node". Since: After a fault removal takes "up to a minute". Each hit asks the shard, and is otherwise `stale` or missed | no bug | The price of the fix for three leaks (7f26f44e). No freed block is served unmarked meanwhile, since each hit asks the shard |
 | any-turn-can-be-shed | Then: Only a caller's fetch limit marked a resolve `shed`. Since: In overload, opens, appends and puts give `Shed`, and a resolve's rest may be "unknown" | no bug | The price of the fix for turns that failed in overload. Nothing is written, and the error says so |
 | handle-may-refuse-to-resolve | Then: A superseded handle "gives its own blocks or a miss". Since: It may also resolve to `Moved` | no bug | The price of a fix: the error replaces a wrong count |
-| replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`, with `--ranks` |
+| replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`. Ranks' turns [now truncate first too](bugs/replace-is-full-for-ever.md) |
 | repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | not yet tried |  |
 | chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried |  |
 | crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | not yet tried |  |
@@ -185,7 +185,7 @@ Each is described as it was then, and some rows overlap.
 | lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | no bug | By reading: the list's survival is promised only with a backup, and docs/semantics.md gives the small clusters that lack one. The result is a miss |
 | hybrid-state-is-not-written | The adapters keep a hybrid's latest state off the drives, so one crash loses it whatever the parity | not yet tried |  |
 | prune-deletes-served-weights | A prune deletes a version that engines still serve from copied weights, or that is open only on a silent node | fixed | [Journal](bugs/prune-deletes-copied-weights.md) |
-| tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | open | `tenants-escape-namespace-quota` |
+| tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | fixed | [The entry](bugs/tenants-escape-namespace-quota.md) |
 | tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | no bug | By reading: only quotas promise to keep tenants apart. The command's help and docs/tenants.md say that it sets both limits |
 | tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | fixed | [Later turns are cached](bugs/tenants-share-forgets-its-demand.md). The first is still refused, as the manual says |
 | sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | open | `sglang-stops-storing-for-everybody` |

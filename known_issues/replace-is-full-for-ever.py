@@ -2,11 +2,10 @@
 fit.
 
 A session has 10 MiB under a quota of 16. The append keeps one block and replaces nine. No view is held and
-nothing else is in the namespace, so "Release views, and retry" cannot help. `--ranks` shows it for the turn
-of two ranks.
+nothing else is in the namespace, so "Release views, and retry" cannot help.
 
-Cause: the old blocks must outlast a refusal and the new must be in memory before the commit. Only a single
-rank's turn truncates first (journal/bugs/own-blocks-keep-an-append-out.md).
+Cause: the old blocks must outlast a refusal and the new must be in memory before the commit. Only a turn
+truncates first (journal/bugs/replace-is-full-for-ever.md). `--ranks` is one of two ranks, and lands.
 
 In the control the quota is 32 MiB.
 """

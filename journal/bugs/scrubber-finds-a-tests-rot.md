@@ -20,4 +20,4 @@ So each of those tests failed with a chance of its window over a minute.
 ## Left
 
 In the failed run the turn then tried to store all 151 blocks again, and got `Full` for 30 s. The session took 150 of the 256 blocks of memory, and its quarantined chunks were not given up for its own append.
-That needs rot in a session of over half the memory. Why they stayed was not traced, and no fix was tried.
+That needs rot in a session of over half the memory. It has [its own entry](rot-makes-append-full.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Wrong guesses.** That a share can always grow to the whole quota. It cannot while the tenant has idle blocks on another host, as an independent tester (a model) showed. That is the known issue `tenant-on-two-hosts-is-full-for-ever`.
+**Wrong guesses.** That a share can always grow to the whole quota. It cannot while the tenant has idle blocks on another host, as an independent tester (a model) showed. That has [its own entry](tenant-on-two-hosts-is-full-for-ever.md).

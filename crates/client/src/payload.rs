@@ -89,10 +89,10 @@ impl Unsent {
         Self { repeated: self.blocks.len().min(count as usize), ..self.clone() }
     }
 
-    /// The key and the length of each block that would be copied, unless others precede them.
+    /// The key and the whole length of each block that would be copied, unless others precede them.
     pub(crate) fn outline(&self) -> Vec<(Key, u32)> {
         let blocks = self.blocks.iter().filter(|_| !self.are_in_place);
-        blocks.map(|(key, data)| (key.clone(), data.len() as u32)).collect()
+        blocks.map(|(key, data)| (key.clone(), (data.len() * self.part.ranks()) as u32)).collect()
     }
 
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Append, Certainty, FetchLimit, Handle, JointWrite, Outline, Overlap, Part, Rank, Request, Response,
-    SessionRequest,
+    Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Outline, Overlap, Part, Rank, Request,
+    Response, SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
 
@@ -300,7 +300,8 @@ impl Session {
         };
         let unsent = unsent.changing(self.shared.length.clone());
         let (len, certainty) = self.shared.length.get();
-        let overlap = match at < len || certainty != Certainty::Exact {
+        // A rank has only a part of each block, and so cannot name a repeat by its version.
+        let overlap = match is_alone && (at < len || certainty != Certainty::Exact) {
             true => Box::pin(self.overlap(at, &unsent, deadline)).await?,
             false => Overlap::default(),
         };
@@ -324,13 +325,14 @@ impl Session {
         at < self.len() && self.overlap(at, unsent, self.client.deadline()).await.is_ok_and(|it| it.needs_cut)
     }
 
-    /// How `unsent` would lie over the blocks from `at` on. A rank has only a part of each, and so cannot tell.
+    /// How `unsent` would lie over the blocks from `at` on. All ranks must ask.
     async fn overlap(&self, at: u32, unsent: &Unsent, deadline: Deadline) -> Result<Overlap> {
         let (session, blocks, state) = (self.shared.id.clone(), unsent.outline(), self.client.state);
-        if blocks.is_empty() || self.client.part != Part::WHOLE {
+        if blocks.is_empty() {
             return Ok(Overlap::default());
         }
-        let request = Request::Session(SessionRequest::Overlap(Outline { session, at, blocks, state }));
+        let request = JointRequest::Write(JointWrite::Overlap(Outline { session, at, blocks, state }))
+            .by(self.client.part);
         let response = self.client.connection(deadline).await?.call(request, Effect::Reads, deadline).await?;
         answered!(response, Response::Overlap(overlap) => overlap)
     }

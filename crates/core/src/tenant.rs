@@ -122,6 +122,11 @@ impl Namespace {
         Tenant::of(self).map_or_else(|| self.clone(), |tenant| tenant.0)
     }
 
+    /// Those against whose quotas it counts: its [scope](Self::quota_scope), and the plain form of a tenant's namespace.
+    pub fn quota_scopes(&self) -> impl Iterator<Item = Self> {
+        std::iter::once(self.quota_scope()).chain(self.split().and_then(|(_, plain)| Self::new(plain).ok()))
+    }
+
     fn split(&self) -> Option<(&str, &str)> {
         self.0.as_str().strip_prefix(PREFIX)?.split_once('/').filter(|(tenant, _)| is_name(tenant))
     }

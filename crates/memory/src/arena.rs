@@ -165,7 +165,7 @@ impl Arena {
         self.0.state.lock().space.arena.bytes_in_holes_under(len.into())
     }
 
-    /// The payload of the chunks of `namespace`.
+    /// The payload of the chunks that `namespace` [covers](Namespace::covers).
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
         let digest = namespace.digest();
         self.0.state.lock().census.bytes_in(digest)

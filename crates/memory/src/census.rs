@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tensorkeel_core::{ChunkRef, Digest, Namespace, Tenant};
+use tensorkeel_core::{ChunkRef, Digest, Namespace};
 
 /// The sums over an arena's chunks, including those in quarantine. Namespaces go by their digests, as in a manifest.
 #[derive(Default)]
@@ -10,14 +10,15 @@ pub(crate) struct Census {
     blocks: u64,
     /// Those that have chunks.
     namespaces: BTreeMap<Digest, Tally>,
-    /// The bytes of each tenant that has any, by its root.
-    tenants: BTreeMap<Digest, u64>,
+    /// The bytes of tenants, by their roots and again by the plain forms of their namespaces.
+    scopes: BTreeMap<Digest, u64>,
 }
 
 /// The chunks of one namespace.
 struct Tally {
     namespace: Namespace,
-    tenant: Option<Digest>,
+    /// The others against whose quotas it counts.
+    scopes: Vec<Digest>,
     chunks: u64,
     bytes: u64,
 }
@@ -28,14 +29,14 @@ impl Census {
         self.blocks += u64::from(chunk.blocks);
         let first = || Tally {
             namespace: namespace.clone(),
-            tenant: Tenant::of(namespace).map(|it| it.root().digest()),
+            scopes: namespace.quota_scopes().filter(|it| it != namespace).map(|it| it.digest()).collect(),
             chunks: 0,
             bytes: 0,
         };
         let tally = self.namespaces.entry(digest).or_insert_with(first);
         (tally.chunks, tally.bytes) = (tally.chunks + 1, tally.bytes + u64::from(chunk.bytes));
-        if let Some(tenant) = tally.tenant {
-            *self.tenants.entry(tenant).or_default() += u64::from(chunk.bytes);
+        for scope in &tally.scopes {
+            *self.scopes.entry(*scope).or_default() += u64::from(chunk.bytes);
         }
     }
 
@@ -44,10 +45,10 @@ impl Census {
         self.blocks -= u64::from(chunk.blocks);
         let tally = self.namespaces.get_mut(&namespace).expect("a chunk is tallied");
         (tally.chunks, tally.bytes) = (tally.chunks - 1, tally.bytes - u64::from(chunk.bytes));
-        if let Some(tenant) = tally.tenant
-            && let left @ 1.. = self.tenants.remove(&tenant).unwrap_or(0) - u64::from(chunk.bytes)
-        {
-            self.tenants.insert(tenant, left);
+        for scope in &tally.scopes {
+            if let left @ 1.. = self.scopes.remove(scope).unwrap_or(0) - u64::from(chunk.bytes) {
+                self.scopes.insert(*scope, left);
+            }
         }
         if tally.chunks == 0 {
             self.namespaces.remove(&namespace);
@@ -59,8 +60,8 @@ impl Census {
     }
 
     pub(crate) fn bytes_in(&self, namespace: Digest) -> u64 {
-        let own = || self.namespaces.get(&namespace).map_or(0, |tally| tally.bytes);
-        self.tenants.get(&namespace).copied().unwrap_or_else(own)
+        self.namespaces.get(&namespace).map_or(0, |tally| tally.bytes)
+            + self.scopes.get(&namespace).unwrap_or(&0)
     }
 
     pub(crate) fn namespaces(&self) -> Vec<(Namespace, u64)> {

@@ -176,8 +176,8 @@ async fn serve(
         weights: &weights,
     };
     let steering = Steering::start(steered, clock, &config);
-    let of_cache = damaged_chunks.clone();
-    spawn_local(scrubber::scrub(arena, move |_| of_cache.update(|chunks| chunks + 1)));
+    let memory = store.memory().clone();
+    spawn_local(scrubber::scrub(arena, move |chunk| memory.note_damaged(chunk)));
     spawn_local(weights.clone().scrub(config.upkeep.scrub_interval));
 
     let admin = Rc::new(Admin {

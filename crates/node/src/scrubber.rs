@@ -29,10 +29,7 @@ pub(crate) async fn scrub(store: Arena, on_damage: impl Fn(ChunkId)) {
     loop {
         let scanned = store.clone();
         let Ok(slice) = spawn_blocking(move || Slice::verify(&scanned, cursor)).await else { return };
-        for chunk in slice.damaged {
-            tracing::error!(?chunk, "a chunk has rotted in memory and is quarantined");
-            on_damage(chunk);
-        }
+        slice.damaged.into_iter().for_each(&on_damage);
         cursor = slice.cursor;
         let usage = store.usage();
         sleep(pause(PASS, slice.cost, cost(usage.used_bytes, usage.blocks))).await;

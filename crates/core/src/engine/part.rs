@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Append, FetchLimit, Fork, KeyRequest, NewBlocks, PinId, Put, Query, Request, SessionRequest};
+use super::{
+    Append, FetchLimit, Fork, KeyRequest, NewBlocks, Outline, PinId, Put, Query, Request, SessionRequest,
+};
 use crate::{
     BlockInfo, Error, Key, KeyId, KeyList, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Slot, Version,
 };
@@ -95,6 +97,8 @@ pub enum JointWrite {
     Append(Append),
     /// Answers the version that each key then has.
     Put(Put),
+    /// Asks once for all how whole blocks would lie over the session's.
+    Overlap(Outline),
 }
 
 /// Tells the node which of the ranks' calls belong together.
@@ -274,6 +278,7 @@ impl From<JointWrite> for Request {
             }
             JointWrite::Append(append) => Self::Session(SessionRequest::Append(append)),
             JointWrite::Put(put) => Self::Keys(KeyRequest::Put(put)),
+            JointWrite::Overlap(outline) => Self::Session(SessionRequest::Overlap(outline)),
         }
     }
 }
@@ -358,7 +363,9 @@ impl JointWrite {
     pub fn destination(&self) -> Destination {
         match self {
             Self::Reserve(destination, _) => destination.clone(),
-            Self::Append(append) => Destination::Session(append.session.clone()),
+            Self::Append(Append { session, .. }) | Self::Overlap(Outline { session, .. }) => {
+                Destination::Session(session.clone())
+            }
             Self::Put(put) => {
                 Destination::Keys(put.namespace.clone(), put.new.blocks.last().map(|block| block.key.clone()))
             }
@@ -378,7 +385,7 @@ impl JointWrite {
     /// The blocks that it stores.
     pub fn new_blocks(&self) -> Option<&NewBlocks> {
         match self {
-            Self::Reserve(..) => None,
+            Self::Reserve(..) | Self::Overlap(_) => None,
             Self::Append(Append { new, .. }) | Self::Put(Put { new, .. }) => Some(new),
         }
     }

@@ -244,6 +244,7 @@ impl Writes {
                 let reservation = reserve(engine, part, &destination, lens.iter().copied(), deadline).await?;
                 return Ok(Outcome::Reserved(SharedDraft::new(reservation)));
             }
+            JointWrite::Overlap(_) => return serve(write.into(), deadline).await.map(Outcome::Stored),
             JointWrite::Append(Append { new, .. }) | JointWrite::Put(Put { new, .. }) => {
                 join(engine, part, &destination, new, &calls, deadline).await?
             }

@@ -152,7 +152,7 @@ impl Moves {
     }
 
     async fn drive(&self, id: &SessionId, moving: &mut Moving, deadline: Instant) -> Result<()> {
-        let (mut step, mut held) = (MoveStep::Ask(SessionOp::BeginMove), None);
+        let (mut step, mut held, mut _loan) = (MoveStep::Ask(SessionOp::BeginMove), None, None);
         loop {
             step = match step {
                 MoveStep::Ask(op) => {
@@ -164,6 +164,14 @@ impl Moves {
                 }
                 MoveStep::Copy { session, is_urgent } => {
                     let purpose = if is_urgent { Purpose::Handover } else { Purpose::Background };
+                    let coming =
+                        session.chunks.iter().filter(|it| moving.handoff().is_none() || it.stripe.is_none());
+                    _loan = self
+                        .sessions
+                        .holdings
+                        .store
+                        .memory()
+                        .lend(id, coming.map(|it| u64::from(it.bytes)).sum());
                     let copied =
                         held.insert(self.copy(id, &session, purpose, moving.handoff(), deadline).await?);
                     let here: HashSet<_> = copied.chunks.iter().map(|(chunk, _)| chunk.id).collect();

@@ -23,7 +23,7 @@ impl Sessions {
             len,
             version: Version(0.into()),
         }));
-        let limit_bytes = self.holdings.store.memory().limit_bytes(&session.namespace);
+        let memory = self.holdings.store.memory();
         let overlap = |copy: &SessionCopy<Cached>| {
             let later = &copy.chunks()[copy.prefix(at).count()..];
             let is_alike = |(new, held): &(&[BlockInfo], &Held<Cached>)| {
@@ -33,9 +33,10 @@ impl Sessions {
             let own_bytes: u64 = copy.chunks().iter().map(kept_bytes).sum();
             let bytes = own_bytes + blocks.iter().map(|it| u64::from(it.len)).sum::<u64>();
             let freed = later.iter().filter(|held| held.bytes.as_ref().is_some_and(Cached::is_sole_user));
+            let left = bytes - freed.map(kept_bytes).sum::<u64>();
             Overlap {
                 repeated: alike.map(|(new, _)| new.len() as u32).sum(),
-                needs_cut: bytes > limit_bytes && bytes - freed.map(kept_bytes).sum::<u64>() <= limit_bytes,
+                needs_cut: memory.needs_cut(&session.namespace, bytes, left),
             }
         };
         Ok(self.holdings.with_copy(&session, overlap).unwrap_or_default())

@@ -165,8 +165,15 @@ impl Sessions {
     ) {
         let (holdings, id, call) =
             (self.holdings.clone(), session.clone(), self.holdings.enter(session, blocks));
+        let lend = |copy: &SessionCopy<Cached>| {
+            let in_memory_alone = || copy.chunks().iter().filter(|held| held.chunk.stripe.is_none());
+            let bytes = || in_memory_alone().map(|held| u64::from(held.chunk.bytes)).sum();
+            copy.owes_settlement().then(|| holdings.store.memory().lend_for_turn(session, bytes))
+        };
+        let loan = holdings.with_copy(session, lend);
         let gathered = (!call.is_waiting()).then(|| holdings.gather(session, blocks, purpose));
         self.settle_after(session, async move {
+            let _loan = loan;
             let Ok(purpose) = holdings.admit(&call, purpose, deadline).await else { return };
             let mut gathered = gathered.unwrap_or_else(|| holdings.gather(&id, blocks, purpose));
             // Its arrivals would keep bringing what has been cut off, such as all that follows a miss.

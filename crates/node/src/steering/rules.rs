@@ -49,7 +49,8 @@ impl Rulebook {
     }
 
     pub(crate) fn set_shares(&self, shares: [BTreeMap<Namespace, u64>; 2]) {
-        if self.shares.replace(shares.clone()) != shares {
+        // Loans end while a share stays the same, so each round trims.
+        if self.shares.replace(shares.clone()) != shares || !shares[0].is_empty() {
             self.store.set_quotas(&self.current().quotas, shares);
         }
     }

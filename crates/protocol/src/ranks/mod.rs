@@ -112,6 +112,7 @@ pub fn check_agreement(first: &JointWrite, other: &JointWrite, rank: usize) -> R
         (JointWrite::Reserve(_, lens), JointWrite::Reserve(_, other)) if lens.len() == other.len() => {
             return if lens == other { Ok(()) } else { Err(uneven()) };
         }
+        (JointWrite::Overlap(outline), JointWrite::Overlap(other)) if outline == other => return Ok(()),
         (JointWrite::Append(append), JointWrite::Append(other)) if append.session == other.session => {
             if (append.handle.incarnation, append.handle.epoch)
                 != (other.handle.incarnation, other.handle.epoch)

@@ -90,22 +90,37 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         outcome
     }
 
-    /// Whether `bytes` of `namespace` could be evicted for `claim` now.
-    pub fn could_shed(&mut self, namespace: &Namespace, mut bytes: u64, claim: &Claim) -> bool {
-        let mut cursor = claim.cursor();
-        while bytes > 0
+    /// How much of `namespace` could be evicted for `claim` now. It counts no further once that is `enough`.
+    pub fn sheddable_bytes(&mut self, namespace: &Namespace, enough: u64, claim: &Claim) -> u64 {
+        let (mut cursor, mut bytes) = (claim.cursor(), 0);
+        while bytes < enough
             && let Some(id) = self.next_victim(&mut cursor, claim)
         {
             let entry = self.table.get(id);
-            bytes = bytes.saturating_sub(if entry.is_in(namespace) { entry.quota_bytes() } else { 0 });
+            bytes += if entry.is_in(namespace) { entry.quota_bytes() } else { 0 };
         }
-        bytes == 0
+        bytes
+    }
+
+    /// Evicts `bytes` of the spares and replicas of `namespace`, as far as they are not pinned.
+    pub fn shed_spares(&mut self, namespace: &Namespace, mut bytes: u64) {
+        let claim = Claim::default();
+        let mut cursor = claim.cursor();
+        while bytes > 0
+            && let Some(id) =
+                self.next_victim(&mut cursor, &claim).filter(|id| self.table.get(*id).is_spare())
+        {
+            if self.table.get(id).is_in(namespace) {
+                bytes = bytes.saturating_sub(self.table.get(id).quota_bytes());
+                self.evict(id);
+            }
+        }
     }
 }
 
 impl<P: Payload, T> Entry<P, T> {
     pub(super) fn is_in(&self, namespace: &Namespace) -> bool {
-        self.session().is_some_and(|session| namespace.contains(&session.namespace))
+        self.session().is_some_and(|session| namespace.covers(&session.namespace))
     }
 
     pub(super) fn quota_bytes(&self) -> u64 {

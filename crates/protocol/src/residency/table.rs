@@ -9,7 +9,7 @@
 //!
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -150,6 +150,8 @@ pub struct Table<P, T> {
     vacant: Vec<EntryId>,
     queues: [BTreeSet<(u64, EntryId)>; QUEUES],
     queued_bytes: [u64; QUEUES],
+    /// What the spares and replicas of each tenant count against its quota, by its name.
+    tenants_spare_bytes: BTreeMap<String, u64>,
     last_use: u64,
     /// Otherwise heads age like all else.
     pub(super) spares_heads: bool,
@@ -178,6 +180,7 @@ impl<P: Payload, T> Table<P, T> {
             vacant,
             queues,
             queued_bytes,
+            tenants_spare_bytes: BTreeMap::new(),
             last_use,
             spares_heads: true,
             scanned_bytes,
@@ -389,6 +392,11 @@ impl<P: Payload, T> Table<P, T> {
         self.queued_bytes[Queue::Spare as usize] + self.replica_bytes()
     }
 
+    /// What the spares and replicas of the tenant with this `root` count against its quota.
+    pub fn spare_bytes_of(&self, root: &Namespace) -> u64 {
+        root.tenant().and_then(|name| self.tenants_spare_bytes.get(name)).copied().unwrap_or(0)
+    }
+
     /// The memory of replicas.
     pub fn replica_bytes(&self) -> u64 {
         self.queued_bytes[Queue::Replica as usize]
@@ -499,6 +507,9 @@ impl<P: Payload, T> Table<P, T> {
                 entry.filed = Some((queue, used));
                 self.queues[queue as usize].insert((used, id));
                 self.queued_bytes[queue as usize] += bytes;
+                if let Some(tenant) = entry.tenant_if_spare(queue) {
+                    *self.tenants_spare_bytes.entry(tenant.into()).or_default() += entry.quota_bytes();
+                }
             }
         }
         result
@@ -510,6 +521,12 @@ impl<P: Payload, T> Table<P, T> {
         {
             self.queues[queue as usize].remove(&(used, id));
             self.queued_bytes[queue as usize] -= entry.bytes();
+            if let Some((tenant, bytes)) =
+                entry.tenant_if_spare(queue).and_then(|it| self.tenants_spare_bytes.remove_entry(it))
+                && bytes > entry.quota_bytes()
+            {
+                self.tenants_spare_bytes.insert(tenant, bytes - entry.quota_bytes());
+            }
         }
     }
 }
@@ -576,6 +593,14 @@ impl<P: Payload, T> Entry<P, T> {
 
     pub(super) fn is_primary(&self) -> bool {
         self.references[Class::Primary as usize] > 0
+    }
+
+    pub(super) fn is_spare(&self) -> bool {
+        self.queue().is_some_and(|queue| queue <= Queue::Replica)
+    }
+
+    fn tenant_if_spare(&self, queue: Queue) -> Option<&str> {
+        self.session.as_ref().filter(|_| queue <= Queue::Replica)?.namespace.tenant()
     }
 
     pub(super) fn is_unwritten(&self) -> bool {

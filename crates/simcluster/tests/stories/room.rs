@@ -187,3 +187,26 @@ fn a_prompt_with_many_forks_stays_while_sessions_that_free_memory_migrate() {
         Ok(())
     });
 }
+
+#[test]
+fn a_turn_of_several_ranks_cuts_first_too() {
+    story(async || {
+        let _sim = Sim::start(Shape { memory_bytes: 16 << 20, ..Shape::in_memory(1) }).await;
+        let engine = crate::ranks::engine(0).await?;
+        let write = async |numbers: Range<u64>| {
+            let turn = async |(rank, cache): (_, &Cache)| {
+                cache
+                    .turn("agent")
+                    .await?
+                    .append(0, crate::ranks::parts(rank, numbers.clone(), 256 << 10))
+                    .await
+            };
+            futures::future::try_join_all(engine.iter().enumerate().map(turn)).await
+        };
+        write(0..10).await?;
+
+        write(20..30).await?;
+
+        crate::ranks::expect(&engine, "agent", 20..30, 256 << 10).await
+    });
+}

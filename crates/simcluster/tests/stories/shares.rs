@@ -109,3 +109,203 @@ fn a_resolve_beyond_a_tenants_quota_gives_the_prefix_that_fits() {
         Ok(())
     });
 }
+
+#[test]
+fn a_rewind_within_a_tenants_quota_cuts_first_and_costs_another_host_nothing() {
+    story(async || {
+        let sim = start(3).await;
+        let other = sim.cache(1).for_tenant("acme")?;
+        append(&sim.cache(0).for_tenant("acme")?, "agent", 0..12).await?;
+        append(&other, "idle", 100..116).await?;
+        let acme = limit(&sim, 0, 32).await?;
+
+        let blocks = Vec::from_iter((20..32).map(|it| block(it, LEN as usize)));
+        let rewind = async || match acme.turn("agent").await?.append(0, blocks.clone()).await {
+            Err(Error::Unconfirmed(why)) => panic!("it has cut in vain: {why}"),
+            outcome => Ok(outcome?),
+        };
+        sim.eventually(rewind).await?;
+
+        sim.rest(10).await;
+        assert_eq!((acme.read("agent").await?.len(), other.read("idle").await?.len()), (12, 16));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_large_append_gets_its_room_from_idle_blocks_on_another_host() {
+    story(async || {
+        let sim = start(3).await;
+        for at in 0..32 {
+            append(&sim.cache(1).for_tenant("acme")?, &at.to_string(), 100 + at..101 + at).await?;
+        }
+        let acme = limit(&sim, 0, 32).await?;
+
+        sim.eventually(async || Ok(append(&acme, "agent", 0..28).await?)).await?;
+
+        sim.rest(120).await;
+        assert_eq!(acme.read("agent").await?.len(), 28);
+        assert!(sim.client(0).tenants().await?[0].memory_bytes <= 32 * LEN);
+        Ok(())
+    });
+}
+
+#[test]
+fn standbys_get_only_what_a_tenants_sessions_leave_of_its_quota() {
+    story(async || {
+        let sim = Sim::start(Shape { memory_bytes: 32 << 20, ..Shape::in_memory(3) }).await;
+        let acme = limit(&sim, 0, 192).await?;
+        for at in 0..10 {
+            sim.eventually(async || Ok(append(&acme, &at.to_string(), 16 * at..16 * at + 16).await?)).await?;
+            sim.rest(2).await;
+        }
+        sim.rest(10).await;
+
+        let held = sim.client(0).tenants().await?[0].memory_bytes;
+        assert!((161 * LEN..=192 * LEN).contains(&held), "{held}");
+        for at in 0..10 {
+            assert_eq!(acme.read(&at.to_string()).await?.len(), 16);
+        }
+        Ok(())
+    });
+}
+
+/// A tenant with five eighths of its quota in one session on host 1.
+async fn with_a_large_session() -> Result<Sim> {
+    let sim =
+        Sim::start(Shape { memory_bytes: 32 << 20, ..Shape::in_memory(5) }.arg("--spare-copies=never")).await;
+    for at in 0..10 {
+        append(&sim.cache(1).for_tenant("acme")?, "agent", 4 * at..4 * at + 4).await?;
+    }
+    limit(&sim, 0, 64).await?;
+    Ok(sim)
+}
+
+#[test]
+fn a_stop_hands_over_a_session_of_more_than_half_of_its_tenants_quota() {
+    story(async || {
+        let sim = with_a_large_session().await?;
+
+        sim.terminate(1).await?;
+
+        sim.rest(30).await;
+        let acme = limit(&sim, 0, 1000).await?;
+        assert_eq!(acme.read("agent").await?.len(), 40);
+        Ok(())
+    });
+}
+
+#[test]
+fn such_a_session_has_its_turns_on_any_host() {
+    story(async || {
+        let sim = with_a_large_session().await?;
+
+        for host in [0, 1, 2] {
+            let session = sim.cache(host).for_tenant("acme")?.open("agent").await?;
+            assert_eq!(session.resolve().await?.len(), 40);
+            sim.rest(20).await;
+            assert!(sim.client(0).tenants().await?[0].memory_bytes <= 64 * LEN);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_namespaces_quota_binds_its_tenants_together() {
+    story(async || {
+        let sim = Sim::start(Shape { disk_bytes: 16 << 20, ..Shape::with_drives(1) }).await;
+        let elsewhere = sim.client(0).cache("another")?.for_tenant("acme")?;
+        limit(&sim, 0, 64).await?;
+        append(&elsewhere, "idle", 100..104).await?;
+        sim.cache(0).set_quota(Some(8 * LEN)).await?;
+
+        for at in 0..48 {
+            let cache = sim.cache(0).for_tenant(["acme", "other"][at as usize % 2])?;
+            append(&cache, &at.to_string(), at..at + 1).await?;
+        }
+
+        sim.rest(30).await;
+        let tenants = sim.client(0).tenants().await?;
+        assert!(tenants.iter().map(|it| it.memory_bytes).sum::<u64>() <= (8 + 4) * LEN, "{tenants:?}");
+        assert!(tenants.iter().map(|it| it.disk_bytes).sum::<u64>() <= (16 + 5) * LEN, "{tenants:?}");
+        assert_eq!(elsewhere.read("idle").await?.len(), 4);
+        Ok(())
+    });
+}
+
+/// Stores sessions of two blocks, a second apart.
+async fn store(sim: &Sim, host: impl Fn(u64) -> usize, numbers: Range<u64>) -> Result<()> {
+    for at in numbers {
+        append(&sim.cache(host(at)).for_tenant("acme")?, &at.to_string(), 2 * at..2 * at + 2).await?;
+        sim.rest(1).await;
+    }
+    Ok(())
+}
+
+/// How many of those sessions the drives have whole.
+async fn on_drives(sim: &Sim, numbers: Range<u64>) -> Result<u32> {
+    sim.flush_memory().await?;
+    let mut whole = 0;
+    for at in numbers {
+        let view = sim.cache(0).for_tenant("acme")?.read(&at.to_string()).await;
+        whole += u32::from(view.is_ok_and(|it| it.len() == 2));
+    }
+    Ok(whole)
+}
+
+async fn loses_nothing_just_within_its_disk_quota(fault: impl AsyncFn(&Sim) -> Result<()>) -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(5).arg("--cache-stripe=3+1")).await;
+    store(&sim, |at| at as usize % 5, 0..40).await?;
+    sim.rest(10).await;
+    let held = sim.client(0).tenants().await?[0].disk_bytes;
+    sim.client(0).set_tenant_quotas("acme", None, Some(held + held / 50)).await?;
+    sim.rest(10).await;
+
+    fault(&sim).await?;
+
+    sim.rest(30).await;
+    assert_eq!(on_drives(&sim, 0..40).await?, 40);
+    Ok(())
+}
+
+#[test]
+fn fragments_that_a_drain_moves_count_once_against_a_disk_quota() {
+    let drain = async |sim: &Sim| {
+        sim.drain(4).await?;
+        sim.rest(10).await;
+        sim.terminate(4).await
+    };
+    story(async move || loses_nothing_just_within_its_disk_quota(drain).await);
+}
+
+#[test]
+fn fragments_that_were_made_again_during_a_pause_count_once_against_a_disk_quota() {
+    let pauses = async |sim: &Sim| {
+        for host in [4, 3, 2] {
+            sim.pause(host);
+            sim.rest(30).await;
+            sim.resume(host);
+            sim.rest(30).await;
+        }
+        Ok(())
+    };
+    story(async move || loses_nothing_just_within_its_disk_quota(pauses).await);
+}
+
+#[test]
+fn a_disk_quota_evicts_the_idlest_sessions_whichever_hosts_have_them() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(8).arg("--cache-stripe=1+1")).await;
+        sim.client(0).set_tenant_quotas("acme", None, Some(40 * 4 * LEN)).await?;
+        store(&sim, |_| 0, 0..50).await?;
+        sim.rest(60).await;
+
+        store(&sim, |at| 1 + at as usize % 7, 50..80).await?;
+
+        sim.rest(60).await;
+        let held = sim.client(0).tenants().await?[0].disk_bytes;
+        assert!(held <= 40 * 4 * LEN, "{held}");
+        assert_eq!(on_drives(&sim, 50..80).await?, 30);
+        Ok(())
+    });
+}

@@ -4,12 +4,13 @@
 //! reports, so its successor needs nothing from it. A node that holds and needs nothing of a tenant with a quota sends nothing.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{NodeKey, Slot, Tenant};
-use tensorkeel_protocol::shares::{Usage, of_memory, share, wanted};
+use tensorkeel_core::{NodeKey, SessionId, Slot, Tenant};
+use tensorkeel_protocol::copies::Role;
+use tensorkeel_protocol::shares::{Figures, MemoryShare, Needs, Usage, wanted};
 use tensorkeel_transport::{Channel, Links};
 use tokio::time::{Instant, timeout};
 
@@ -20,9 +21,54 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_LIFETIME: Duration = INTERVAL.saturating_mul(4);
 /// Longer than the pause between two turns.
 const PEAK_LIFETIME: Duration = Duration::from_secs(3600);
+/// For so long a call that was refused may be repeated, and goes before other nodes' idle blocks.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
+/// An excess of spares or on the drives is evicted once so many answers have shown it. That outlasts any report, so what
+/// has only moved is no excess.
+const PATIENCE: usize = 6;
 
-/// The bytes that are wanted in memory, held on the drives, and held in memory.
-type Wants = BTreeMap<Tenant, [u128; 3]>;
+type Wants = BTreeMap<Tenant, Figures>;
+
+/// What this node remembers of one tenant.
+#[derive(Default)]
+struct History {
+    turns: Peak,
+    refused: Peak,
+    spares: Peak,
+    last_share: u64,
+    /// What the last answers have shown: this node's excess of spares, and that of all drives.
+    excesses: VecDeque<[u128; 2]>,
+}
+
+/// The largest of some figures, and when that is forgotten.
+#[derive(Default)]
+struct Peak(Option<(u64, Instant)>);
+
+impl Peak {
+    fn note(&mut self, bytes: u64, lifetime: Duration) {
+        self.0.take_if(|(_, end)| *end <= Instant::now());
+        if bytes >= self.bytes().max(1) {
+            self.0 = Some((bytes, Instant::now() + lifetime));
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.0.map_or(0, |(bytes, _)| bytes)
+    }
+}
+
+impl History {
+    fn peaks(&self) -> Needs {
+        Needs { turns: self.turns.bytes(), refused: self.refused.bytes(), spares: self.spares.bytes() }
+    }
+
+    /// Notes the excesses of an answer, and gives what has lasted of each.
+    fn lasting(&mut self, excesses: [u128; 2]) -> [u128; 2] {
+        self.excesses.push_front(excesses);
+        self.excesses.resize(PATIENCE, [0; 2]);
+        [0, 1].map(|at| self.excesses.iter().map(|it| it[at]).min().unwrap_or(0))
+    }
+}
 
 #[derive(Default)]
 struct Reports {
@@ -36,12 +82,12 @@ impl Reports {
         let now = Instant::now();
         for (_, (_, old)) in self.last.extract_if(.., |it, (end, _)| *it == node || *end < now) {
             for (tenant, bytes) in old {
-                self.totals.entry(tenant).and_modify(|it| *it = std::array::from_fn(|at| it[at] - bytes[at]));
+                self.totals.entry(tenant).and_modify(|it| it.combine(&bytes, |all, own| all - own));
             }
         }
-        let add = |(tenant, bytes): (&Tenant, &[u128; 3])| {
+        let add = |(tenant, bytes): (&Tenant, &Figures)| {
             let total = self.totals.entry(tenant.clone()).or_default();
-            *total = std::array::from_fn(|at| total[at] + bytes[at]);
+            total.combine(bytes, |all, own| all + own);
             (tenant.clone(), *total)
         };
         let totals = wants.iter().map(add).collect();
@@ -57,57 +103,107 @@ impl Tenants {
         calls
             .serve(move |(node, wants), _| std::future::ready(Ok(reports.borrow_mut().replace(node, wants))));
         let (mut news, mut answered) = (self.rules.subscribe(), (Wants::new(), Wants::new()));
-        let mut peaks = BTreeMap::<Tenant, (u64, Instant)>::new();
+        let mut histories = BTreeMap::<Tenant, History>::new();
         loop {
             let all = self.rules.current().tenants.into_iter();
             let all = all.map(|(tenant, it)| (tenant, [it.memory_quota_bytes, it.disk_quota_bytes]));
             let quotas = Vec::from_iter(all.filter(|(_, quotas)| *quotas != [None; 2]));
             let nodes = self.directory.machine().topology().members().count().max(1) as u64;
-            let (held, mut wants) = (self.held(), Wants::new());
-            peaks.retain(|_, (_, since)| since.elapsed() < PEAK_LIFETIME);
+            let (held, mut wants, mut due_loans) = (self.held(), Wants::new(), Vec::new());
+            histories.retain(|tenant, _| quotas.iter().any(|it| it.0 == *tenant));
             for (tenant, [quota, _]) in &quotas {
                 let (resident, disk) = held.get(tenant).map_or((0, 0), |it| (it.memory_bytes, it.disk_bytes));
-                let needed = self.store.memory().take_needed(tenant.root());
-                if needed >= peaks.get(tenant).map_or(1, |it| it.0) {
-                    peaks.insert(tenant.clone(), (needed, Instant::now()));
-                }
-                let memory = wanted(resident, needed, quota.unwrap_or(0) / nodes);
-                if memory > 0 || disk > 0 || peaks.contains_key(tenant) {
-                    wants.insert(tenant.clone(), [memory.into(), disk.into(), resident.into()]);
+                let (history, even) =
+                    (histories.entry(tenant.clone()).or_default(), quota.unwrap_or(0) / nodes);
+                let mut figures = self.in_memory(tenant, resident, even, history, &mut due_loans);
+                (figures.disk_bytes, figures.disk_ages()[0]) = (disk.into(), disk.into());
+                if resident > 0 || disk > 0 || history.peaks() != Needs::default() {
+                    wants.insert(tenant.clone(), figures);
                 }
             }
+            let may_evict = |tenant: &Tenant| {
+                let quota = self.rules.of_tenant(tenant).disk_quota_bytes;
+                quota
+                    .zip(answered.1.get(tenant))
+                    .is_some_and(|(quota, all)| all.disk_bytes > u128::from(quota / 8 * 7))
+            };
+            let at_quota = wants.iter_mut().filter(|(tenant, _)| may_evict(tenant));
+            self.store.disks().sort_by_age(at_quota.map(|(tenant, it)| (tenant.root(), it)).collect());
             let owner = self.directory.machine().topology().shard_at(Slot(0)).map(|it| it.owner);
             // An empty report takes the last one back.
-            if !(wants.is_empty() && answered.0.is_empty())
+            let mut is_fresh = wants.is_empty() && answered.0.is_empty();
+            if !is_fresh
                 && let Some(owner) = owner
                 && let Some(Ok(totals)) =
                     calls.call(owner, (me, wants.clone()), Instant::now() + INTERVAL).await
             {
-                answered = (wants, totals);
+                (answered, is_fresh) = ((wants, totals), true);
             }
-            let [mut memory, mut disk, mut wholes] = [const { BTreeMap::new() }; 3];
+            let (memory, mut shares) = (self.store.memory(), BTreeMap::new());
+            let [mut in_memory, mut disk] = [const { BTreeMap::new() }; 2];
             for (tenant, [of_all_memory, of_all_disks]) in &quotas {
                 let (root, answer) = (tenant.root(), answered.0.get(tenant).zip(answered.1.get(tenant)));
-                if let Some(quota) = *of_all_memory {
-                    let usage = |&[wanted, _, held]: &[u128; 3]| Usage { wanted, held };
-                    let peak = peaks.get(tenant).map_or(0, |it| it.0);
-                    let bytes = match answer {
-                        Some((own, all)) => of_memory(quota, usage(own), usage(all), peak, nodes),
-                        None => self.store.memory().arena().bytes_in(root).clamp(quota / nodes, quota),
-                    };
-                    memory.insert(root.clone(), bytes);
-                    wholes.insert(root.clone(), quota);
+                let history = histories.entry(tenant.clone()).or_default();
+                let share = of_all_memory.map(|quota| match answer {
+                    Some((own, all)) => MemoryShare::of(quota, own, all, history.peaks(), nodes),
+                    None => MemoryShare::unanswered(quota, memory.arena().bytes_in(root), nodes),
+                });
+                shares.extend(share.map(|share| (root.clone(), share)));
+                // Others may have evicted since they reported, so an idle node goes by the larger of two shares.
+                let last = std::mem::replace(&mut history.last_share, share.map_or(0, |it| it.bytes));
+                in_memory.extend(share.map(|share| (root.clone(), share.bytes.max(last))));
+                let mut on_disk = *of_all_disks;
+                if let Some((own, all)) = answer.filter(|_| is_fresh) {
+                    let of_drives = of_all_disks.map_or(0, |quota| all.disk_excess(quota));
+                    let [of_spares, of_drives] =
+                        history.lasting([share.map_or(0, |it| it.spare_excess.into()), of_drives]);
+                    memory.shed_spares(root, of_spares as u64);
+                    if let part @ 1.. = own.part_of_idlest(all, of_drives) {
+                        on_disk = Some((own.disk_bytes as u64).saturating_sub(part));
+                    }
                 }
-                // Drives fill slowly and evict for good, so each may take all that is left.
-                let (own, all) = answer.map_or((0, 0), |(own, all)| (own[1] as u64, all[1]));
-                disk.extend(of_all_disks.map(|quota| (root.clone(), share(quota, own, all, 1))));
+                disk.extend(on_disk.map(|bytes| (root.clone(), bytes)));
             }
-            self.store.memory().set_whole_quotas(wholes);
-            self.rules.set_shares([memory, disk]);
+            memory.set_shares(shares);
+            if is_fresh {
+                memory.end_loans(due_loans);
+            }
+            self.rules.set_shares([in_memory, disk]);
             match quotas.is_empty() {
                 true => drop(news.changed().await),
                 false => drop(timeout(INTERVAL, news.changed()).await),
             }
+        }
+    }
+
+    /// What to report of a tenant that has `resident` bytes here, and whose `even` part of its quota is so large.
+    fn in_memory(
+        &self,
+        tenant: &Tenant,
+        resident: u64,
+        even: u64,
+        history: &mut History,
+        due_loans: &mut Vec<(SessionId, Instant)>,
+    ) -> Figures {
+        let (memory, root) = (self.store.memory(), tenant.root());
+        let needs = memory.take_needs(root);
+        history.turns.note(needs.turns, PEAK_LIFETIME);
+        history.spares.note(needs.spares, PEAK_LIFETIME);
+        history.refused.note(needs.refused, REFUSAL_LIFETIME);
+        let is_home = |session: &SessionId| self.sessions.role(session) == Some(Role::Home);
+        let ([arrived, arriving], due) = memory.review_loans(root, INTERVAL * PATIENCE as u32, is_home);
+        due_loans.extend(due);
+        let usage =
+            |held: u64, needed| Usage { wanted: wanted(held, needed, even).into(), held: held.into() };
+        let spares = memory.spare_bytes_of(root);
+        let (primary, refused) = (resident.saturating_sub(spares), history.refused.bytes().into());
+        let own = usage(primary.saturating_sub(arrived), needs.turns);
+        Figures {
+            primary: Usage { wanted: own.wanted.max(refused), ..own },
+            primary_bytes: primary.into(),
+            spare: usage(spares.saturating_sub(arriving), needs.spares),
+            refused,
+            ..Figures::default()
         }
     }
 }

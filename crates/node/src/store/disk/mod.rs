@@ -11,6 +11,7 @@
 //! They share `encoding`, the `groups` that say where fragments belong, the `locator` that finds them, and the `placer` and
 //! `exchange` that move them. Drives and streams are used only on blocking threads.
 
+mod ages;
 mod audit;
 mod backfill;
 mod encoding;

@@ -9,6 +9,7 @@ mod packing;
 mod quotas;
 mod reads;
 mod sealing;
+mod shares;
 mod ticket;
 mod watch;
 
@@ -35,6 +36,7 @@ pub use self::quotas::Allowance;
 use self::quotas::Quota;
 pub(crate) use self::reads::Read;
 pub(crate) use self::sealing::compute_versions;
+use self::shares::Tenancy;
 pub(crate) use self::ticket::Ticket;
 pub(crate) use self::watch::Watches;
 use crate::clock::Clock;
@@ -56,8 +58,8 @@ pub struct Memory {
     first_chains: RefCell<HashMap<ChunkId, Arc<SessionId>>>,
     keys: Rc<KeyIndex>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
-    /// The cluster's quotas, where those above are only this node's shares.
-    whole_quotas: RefCell<BTreeMap<Namespace, u64>>,
+    /// The tenants that have quotas, by their roots.
+    tenancies: RefCell<BTreeMap<Namespace, Tenancy>>,
     /// The namespaces that an engine has just left.
     left: RefCell<BTreeSet<Namespace>>,
     is_serving_waiters: Cell<bool>,
@@ -143,7 +145,7 @@ impl Memory {
             first_chains: RefCell::default(),
             keys,
             quotas,
-            whole_quotas: RefCell::default(),
+            tenancies: RefCell::default(),
             left: RefCell::default(),
             is_serving_waiters,
             released,
@@ -404,6 +406,22 @@ mod tests {
         drop(chunk);
 
         assert!(memory.reserve(&[4096], Need::default()).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_rotten_chunk_leaves_room_for_its_sessions_next_blocks() {
+        let memory = Memory::new(Arena::unbacked(4096).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let session = Arc::new(SessionId { name: Name::new("chat").unwrap(), namespace });
+        let block = BlockInfo { key: Key::new(b"key").unwrap(), len: 3000, version: Version(1.into()) };
+        let chunk = memory.arena.reserve(&[3000]).unwrap().seal(&session.namespace, &[block]).unwrap();
+        let _listed = memory.refer(&session, chunk.whole(), Class::Primary);
+        memory.admit(&chunk);
+
+        assert!(!memory.verify(chunk).await.unwrap());
+
+        let need = Need::of_call(Some(&session), Instant::now() + Duration::from_secs(60));
+        assert!(LocalSet::new().run_until(memory.reserve(&[3000], need)).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

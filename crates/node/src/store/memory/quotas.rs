@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Memory, Need};
+use super::{Memory, Need, Tenancy};
 
 /// How often a call looks whether the chunks that it waits for have been written.
 const POLL: Duration = Duration::from_millis(2);
@@ -26,8 +26,6 @@ const TRIM_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(super) struct Quota {
     bytes: u64,
-    /// The most that a call has needed it to be, since that was last taken.
-    needed_bytes: u64,
     /// The sum of its [`Allowance`]s.
     allowed: Arc<AtomicU64>,
     /// Of the calls that wait for writes, only the one that holds this looks.
@@ -37,7 +35,7 @@ pub(super) struct Quota {
 }
 
 /// Counts bytes against a quota until it is dropped, which should be once they are sealed or given up.
-pub struct Allowance(Option<(Arc<AtomicU64>, u64)>);
+pub struct Allowance(Vec<(Arc<AtomicU64>, u64)>);
 
 impl Memory {
     /// Replaces the quotas, and evicts what is over them.
@@ -46,16 +44,7 @@ impl Memory {
         let quota = |(namespace, &bytes): (&Namespace, &u64)| {
             let (allowed, waiting) =
                 old.get(namespace).map(|it| (it.allowed.clone(), it.waiting.clone())).unwrap_or_default();
-            (
-                namespace.clone(),
-                Quota {
-                    bytes,
-                    needed_bytes: old.get(namespace).map_or(0, |it| it.needed_bytes),
-                    allowed,
-                    waiting,
-                    in_force: Rc::default(),
-                },
-            )
+            (namespace.clone(), Quota { bytes, allowed, waiting, in_force: Rc::default() })
         };
         self.quotas.replace(quotas.iter().map(quota).collect());
         for namespace in quotas.keys() {
@@ -74,30 +63,51 @@ impl Memory {
         }
     }
 
-    /// Replaces the sizes to which tenants' shares can grow.
-    pub(crate) fn set_whole_quotas(&self, quotas: BTreeMap<Namespace, u64>) {
-        self.whole_quotas.replace(quotas);
-    }
-
-    /// Evicts from `namespace` until its quota allows `bytes` more, or evicts nothing and answers `Full`.
+    /// Evicts until the quotas that cover `namespace` allow `bytes` more, or evicts nothing and answers `Full`.
     pub async fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need<'_>) -> Result<Allowance> {
-        let namespace = &namespace.quota_scope();
-        if bytes > 0
-            && self.excess(namespace, bytes).is_some()
-            && let Some((excess, quota)) = Box::pin(self.make_room(namespace, Some(bytes), need)).await
+        let (mut scopes, mut allowance) = (self.scopes_of(namespace), Allowance(Vec::new()));
+        // One that may refuse goes first, so that the other evicts nothing in vain.
+        if scopes.len() > 1 && !self.could_meet(&scopes[1], bytes, need.is_urgent, || self.claim(bytes, need))
         {
-            return Err(Error::Full(format!(
-                "{namespace} would be {excess} bytes over its quota of {quota}"
-            )));
+            scopes.reverse();
         }
-        let allowed = self.quotas.borrow().get(namespace).map(|quota| quota.allowed.clone());
-        allowed.iter().for_each(|allowed| _ = allowed.fetch_add(bytes, SeqCst));
-        Ok(Allowance(allowed.map(|allowed| (allowed, bytes))))
+        for scope in &scopes {
+            if bytes > 0
+                && self.excess(scope, bytes, need.is_urgent).is_some()
+                && let Some((excess, quota)) = Box::pin(self.make_room(scope, Some(bytes), need)).await
+            {
+                self.note_refusal(scope, bytes, need);
+                return Err(Error::Full(format!(
+                    "{scope} would be {excess} bytes over its quota of {quota}"
+                )));
+            }
+            if let Some(Quota { allowed, .. }) = self.quotas.borrow().get(scope) {
+                allowed.fetch_add(bytes, SeqCst);
+                allowance.0.push((allowed.clone(), bytes));
+            }
+        }
+        Ok(allowance)
     }
 
-    /// The largest quota that a call in `scope` has needed since this was last asked.
-    pub(crate) fn take_needed(&self, scope: &Namespace) -> u64 {
-        self.quotas.borrow_mut().get_mut(scope).map_or(0, |quota| std::mem::take(&mut quota.needed_bytes))
+    /// Those that cover `namespace` and have a quota.
+    fn scopes_of(&self, namespace: &Namespace) -> Vec<Namespace> {
+        namespace.quota_scopes().filter(|it| self.quotas.borrow().contains_key(it)).collect()
+    }
+
+    /// Notes the least share with which a tenant's call would have got its `bytes`.
+    fn note_refusal(&self, root: &Namespace, bytes: u64, need: &Need) {
+        let mut tenancies = self.tenancies.borrow_mut();
+        let Some(Tenancy { share, needs, .. }) =
+            tenancies.get_mut(root).filter(|it| need.is_urgent && bytes <= it.share.quota_bytes)
+        else {
+            return;
+        };
+        let claim = self.claim(bytes, need);
+        let evictable = self.residency.borrow_mut().sheddable_bytes(root, u64::MAX, &claim);
+        let least = self.arena.bytes_in(root).saturating_sub(evictable) + bytes;
+        if least <= share.quota_bytes {
+            needs.refused = needs.refused.max(least);
+        }
     }
 
     /// Whether a call waits at its quota for chunks to be written.
@@ -105,11 +115,22 @@ impl Memory {
         self.quotas.borrow().values().any(|quota| quota.waiting.try_lock().is_err())
     }
 
-    /// Whether the quota of `namespace` could allow `bytes` more without evicting an only copy.
+    /// Whether the quotas that cover `namespace` could allow `bytes` more without evicting an only copy.
     pub(super) fn could_allow(&self, namespace: &Namespace, bytes: u64) -> bool {
-        let namespace = &namespace.quota_scope();
-        self.excess(namespace, bytes).filter(|_| bytes > 0).is_none_or(|excess| {
-            self.residency.borrow_mut().could_shed(namespace, excess.bytes, &Claim::default())
+        self.scopes_of(namespace).iter().all(|scope| self.could_meet(scope, bytes, false, Claim::default))
+    }
+
+    /// Whether enough could be evicted now for the quota of `scope` to allow `bytes` more.
+    fn could_meet(
+        &self,
+        scope: &Namespace,
+        bytes: u64,
+        is_urgent: bool,
+        claim: impl FnOnce() -> Claim,
+    ) -> bool {
+        self.excess(scope, bytes, is_urgent).filter(|_| bytes > 0).is_none_or(|excess| {
+            let claim = claim();
+            self.residency.borrow_mut().sheddable_bytes(scope, excess.bytes, &claim) >= excess.bytes
         })
     }
 
@@ -124,7 +145,8 @@ impl Memory {
         let waiting = self.quotas.borrow().get(namespace)?.waiting.clone();
         let (mut audited_bytes, mut turn, refuse_by) = (0, None, self.claim(0, need).refuse_by);
         loop {
-            let excess = Excess { takes_part: more.is_none(), ..self.excess(namespace, bytes)? };
+            let excess =
+                Excess { takes_part: more.is_none(), ..self.excess(namespace, bytes, need.is_urgent)? };
             let refusal = Some((excess.bytes, excess.quota_bytes));
             if bytes > excess.quota_bytes {
                 return refusal;
@@ -142,7 +164,9 @@ impl Memory {
             let outcome = self.residency.borrow_mut().shed(self.clock.now(), since, excess, &claim);
             match outcome {
                 Shed::Done => audited_bytes = 0,
-                Shed::Refused => return refusal.filter(|_| self.excess(namespace, bytes).is_some()),
+                Shed::Refused => {
+                    return refusal.filter(|_| self.excess(namespace, bytes, need.is_urgent).is_some());
+                }
                 Shed::Waits(until) => {
                     let (pause, until) =
                         (POLL.max(began.elapsed() * PAUSE_FACTOR), self.clock.instant(until));
@@ -156,36 +180,61 @@ impl Memory {
     }
 
     /// By how much `namespace` would be over its quota with `bytes` more, if it would.
-    fn excess<'a>(&self, namespace: &'a Namespace, bytes: u64) -> Option<Excess<'a>> {
-        let mut quotas = self.quotas.borrow_mut();
-        let quota = quotas.get_mut(namespace)?;
+    fn excess<'a>(&self, namespace: &'a Namespace, bytes: u64, is_urgent: bool) -> Option<Excess<'a>> {
+        let quotas = self.quotas.borrow();
+        let quota = quotas.get(namespace)?;
         // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
-        let total = quota.allowed.load(SeqCst) + self.arena.bytes_in(namespace) + bytes;
-        // No share would help a call that is larger than the whole.
-        if self.whole_quotas.borrow().get(namespace).is_some_and(|whole| (1..=*whole).contains(&bytes)) {
-            quota.needed_bytes = quota.needed_bytes.max(total);
+        let allowed = quota.allowed.load(SeqCst);
+        let (total, mut quota_bytes) = (allowed + self.arena.bytes_in(namespace) + bytes, quota.bytes);
+        if let Some(tenancy) = self.tenancies.borrow_mut().get_mut(namespace) {
+            quota_bytes = tenancy.with_loans(match (bytes, is_urgent) {
+                (0, _) => quota.bytes,
+                (_, true) => tenancy.share.bytes,
+                (_, false) => tenancy.share.background_bytes,
+            });
+            let Tenancy { share, needs, .. } = tenancy;
+            match is_urgent {
+                // No share would help a call that is larger than the whole.
+                _ if !(1..=share.quota_bytes).contains(&bytes) => {}
+                true => needs.turns = needs.turns.max(total),
+                false => needs.spares = needs.spares.max(allowed + self.spare_bytes_of(namespace) + bytes),
+            }
         }
-        let excess = Excess {
-            namespace,
-            bytes: total.saturating_sub(quota.bytes),
-            quota_bytes: quota.bytes,
-            takes_part: false,
-        };
+        let excess =
+            Excess { namespace, bytes: total.saturating_sub(quota_bytes), quota_bytes, takes_part: false };
         (excess.bytes > 0).then_some(excess)
     }
 
     /// The most that `namespace` can have in memory, beside the weights that are in use.
     pub(crate) fn limit_bytes(&self, namespace: &Namespace) -> u64 {
         let capacity = self.arena.usage().capacity_bytes.saturating_sub(self.held_weight_bytes.get());
-        let scope = &namespace.quota_scope();
-        let whole = self.whole_quotas.borrow().get(scope).copied();
-        whole.or(self.quotas.borrow().get(scope).map(|it| it.bytes)).map_or(capacity, |it| it.min(capacity))
+        let whole = |scope: &Namespace| match self.tenancies.borrow().get(scope) {
+            Some(tenancy) => tenancy.share.quota_bytes,
+            None => self.quotas.borrow()[scope].bytes,
+        };
+        self.scopes_of(namespace).iter().map(whole).fold(capacity, u64::min)
+    }
+
+    /// Whether a session that would have `both` bytes with its old and new blocks must first drop the old, to have `left`.
+    ///
+    /// A tenant does that rather than evict on other nodes. It waits until its share has grown to what is left.
+    pub(crate) fn needs_cut(&self, namespace: &Namespace, both: u64, left: u64) -> bool {
+        let (limit, mut tenancies) = (self.limit_bytes(namespace), self.tenancies.borrow_mut());
+        let Some(tenancy) = tenancies.get_mut(&namespace.quota_scope()) else {
+            return (left..both).contains(&limit);
+        };
+        let helps = left <= limit && limit.min(tenancy.share.uncontested_bytes).max(left) < both;
+        let fits = left <= tenancy.with_loans(tenancy.share.bytes);
+        if helps && !fits && both > limit {
+            tenancy.needs.refused = tenancy.needs.refused.max(left);
+        }
+        helps && fits
     }
 }
 
 impl Drop for Allowance {
     fn drop(&mut self) {
-        if let Some((allowed, bytes)) = &self.0 {
+        for (allowed, bytes) in &self.0 {
             allowed.fetch_sub(*bytes, SeqCst);
         }
     }

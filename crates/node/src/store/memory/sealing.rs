@@ -81,10 +81,16 @@ impl Memory {
         Ok(is_sound)
     }
 
-    /// Reports a chunk that has failed [`Chunk::verify`].
+    /// Reports a chunk that has failed [`Chunk::verify`], and gives its memory up. Nothing would evict it for its own session.
     pub(crate) fn note_damaged(&self, chunk: ChunkId) {
         tracing::error!(?chunk, "a chunk does not match its versions and is quarantined");
         self.damaged_chunks.update(|chunks| chunks + 1);
+        let entry = self.entries.borrow().get(&chunk).copied();
+        if let Some(entry) =
+            entry.filter(|_| self.with_content(chunk, |it| it.chunk().map(Chunk::is_damaged)) == Some(true))
+        {
+            self.residency.borrow_mut().table.update(entry, |_, content| *content = None);
+        }
     }
 
     /// How many chunks have been quarantined.

@@ -337,9 +337,9 @@ impl Inventory {
         &self.stripes
     }
 
-    /// The size of the fragments of `namespace`.
+    /// The size of the fragments that `namespace` covers.
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
-        self.namespaces().filter(|(it, _)| namespace.contains(it)).map(|(_, bytes)| bytes).sum()
+        self.namespaces().filter(|(it, _)| namespace.covers(it)).map(|(_, bytes)| bytes).sum()
     }
 
     /// Every namespace that has fragments, with their size.

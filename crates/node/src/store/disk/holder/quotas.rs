@@ -26,12 +26,15 @@ impl Quotas {
         self.bytes = bytes;
     }
 
-    /// What `puts` would add to the namespaces that have a quota.
+    /// What `puts` would add to the namespaces that have a quota. A tenant's is for all nodes, so no move adds to it.
     pub(super) fn growth(&self, puts: &[Put], inventory: &Inventory) -> Sizes {
         let mut growth = Sizes::new();
-        for Put { stored, .. } in puts {
-            if self.bytes.contains_key(&stored.namespace) && !inventory.has(stored.id) {
-                *growth.entry(stored.namespace.clone()).or_default() += u64::from(stored.bytes);
+        for Put { stored, .. } in
+            puts.iter().filter(|put| !self.bytes.is_empty() && !inventory.has(put.stored.id))
+        {
+            let plain = stored.namespace.quota_scopes().find(|it| it.tenant().is_none());
+            if let Some(namespace) = plain.filter(|it| self.bytes.contains_key(it)) {
+                *growth.entry(namespace).or_default() += u64::from(stored.bytes);
             }
         }
         growth

@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use tensorkeel_core::Namespace;
 
-use super::{Age, Fingerprint, Inventory, RecordKey};
+use super::{Age, Fingerprint, Inventory, RecordKey, Stored};
+use crate::Time;
 
 /// By about this much the holders of a chunk differ on when it was last used.
 const AGE_SKEW: Duration = Duration::from_secs(1);
+/// A sample is taken from no more fragments than this.
+const MAX_SAMPLED: usize = 1 << 17;
 
 /// What is left of a record, or of the chunks that are in doubt for one.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +36,7 @@ impl Inventory {
     /// since no write waits for that room.
     pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
         let places =
-            Vec::from_iter(self.namespaces.iter().map(|(it, _)| within.is_none_or(|all| all.contains(it))));
+            Vec::from_iter(self.namespaces.iter().map(|(it, _)| within.is_none_or(|all| all.covers(it))));
         if self.awaits_pins() || !places.contains(&true) {
             return 0;
         }
@@ -90,12 +93,34 @@ impl Inventory {
         released
     }
 
+    /// Up to `count` fragments of each of `scopes`, with how long they have been idle. Pinned ones never are.
+    ///
+    /// Their ids are digests, so the first are as good as any.
+    pub fn sample(&self, now: Time, scopes: &[&Namespace], count: usize) -> Vec<Vec<(Stored, Duration)>> {
+        let scope_of =
+            |(namespace, _): &(Namespace, u64)| scopes.iter().position(|it| it.contains(namespace));
+        let places = Vec::from_iter(self.namespaces.iter().map(scope_of));
+        let (mut samples, mut lacking) = (vec![Vec::new(); scopes.len()], count * scopes.len());
+        for (id, held) in self.fragments.iter().take(MAX_SAMPLED) {
+            if lacking == 0 {
+                break;
+            }
+            if let Some(at) = places[held.namespace as usize].filter(|at| samples[*at].len() < count) {
+                let used = self.last_use(id.chunk.into()).filter(|_| !self.is_pinned(id.chunk.into()));
+                let idle = used.map_or(0, |used| self.age(now).0.saturating_sub(used.0));
+                samples[at].push((self.stored(*id, held), Duration::from_nanos(idle)));
+                lacking -= 1;
+            }
+        }
+        samples
+    }
+
     /// Whether a repair may evict for a fragment of `namespace` that was last `used` then.
     ///
     /// One that is no more recent than what has been evicted may be that very fragment, and full drives would wear each other out.
     pub fn is_worth_evicting_for(&self, namespace: &Namespace, used: Age) -> bool {
-        let horizons = [None, Some(namespace.quota_scope())];
-        horizons.iter().filter_map(|it| self.horizons.get(it)).all(|horizon| used > horizon.after(AGE_SKEW))
+        let horizons = namespace.quota_scopes().map(Some).chain([None]);
+        horizons.filter_map(|it| self.horizons.get(&it)).all(|horizon| used > horizon.after(AGE_SKEW))
     }
 
     /// The chunks that no mark lists and no census has missed, by their witnesses and in their order, with the witness's last use.
