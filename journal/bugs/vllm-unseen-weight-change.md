@@ -13,3 +13,5 @@
 **Cost.** An idle server's request waits for one look. A busy server spends about 2% of its time on them. An engine in its caller's process looks before every step. None of this was measured on a GPU.
 
 **Left.** A thread or another process that writes while a server steps is seen late: `known_issues/vllm-misses-a-write-between-looks.py`. For patched classes and kernels, see [patched-code-goes-on-sharing](patched-code-goes-on-sharing.md).
+
+No look can see a write that is undone within one step. Only the device's own protection of memory could, and it would end a trainer that writes on purpose. `sparse-write-escapes-a-look` could be closed by auditing every tensor in each look. That reads as much as two steps do, before each step of an engine in its caller's process, and was not tried.
