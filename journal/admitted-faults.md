@@ -27,23 +27,23 @@ Each is described as it was then, and some rows overlap.
 | failed-drive-without-room | If a drive fails and nothing has room for its fragments, losing a host then loses cached sessions (43 of 66) | open | `failed-drive-without-room` |
 | nearly-full-restart-misses | With memory four fifths full, a drain or a rolling restart evicts only copies, and each loss keeps the host evicting without a wait for 10 s more | open | `nearly-full-restart-misses` |
 | two-losses-miss-despite-parity | When two hosts are wiped at once, blocks are missed although the drives have enough parity | open | `two-wipes-leave-chunks-unrepaired` shows its probable cause, not the misses |
-| bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | not yet tried |  |
+| bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | open | `bad-sector-counts-as-present` |
 | drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | not yet tried | For a session that was never opened, one try left nothing 5 s after the drop. An `Unconfirmed` free is not tried |
 | cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-erased-while-shard-down | A new fork loses its inherited blocks on the drives if its parent is freed and its own shard stays down for over 30 s | not yet tried |  |
 | snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | not yet tried |  |
 | many-forks-never-migrate | A prompt with over 256 forks on one host never moves, so a shortage there can evict those sessions while other hosts are empty | not yet tried |  |
-| long-view-loses-appended-block | On a full host, a turn that keeps its view for over 4 s after its append can have that block evicted while peers are empty | not yet tried |  |
+| long-view-loses-appended-block | On a full host, a turn that keeps its view for over 4 s after its append can have that block evicted while peers are empty | no bug | By reading: 0.1.0's docs/policies.md bounds this wait by 4 s, and today's by 5 s. Moving instead of evicting is a best effort that "waits only a few seconds" |
 | eviction-trusts-stale-disk-answer | Memory evicts a chunk as being on disk by an answer that is up to 250 ms old for a move and 5 s for a turn, so the only copy goes if the drives have evicted it meanwhile, although a move is promised to evict none | not yet tried |  |
 | unwritten-twin-reference-goes-stale | A reference keeps the stripe that it was first told, so a chunk whose record later lists it without one may count as on disk and be evicted by a move (by reading) | not yet tried |  |
-| spare-only-chunk-is-never-written | If a home dies before writing a chunk and only a spare copy has it, nobody writes it until the session is opened, so a later clean stop of the cluster misses it | not yet tried |  |
+| spare-only-chunk-is-never-written | If a home dies before writing a chunk and only a spare copy has it, nobody writes it until the session is opened, so a later clean stop of the cluster misses it | no bug | By reading: an append is acknowledged before it is on disk. The semantics of 0.1.0 except this very case from a clean stop ("its host was killed first and no later home had it in memory"), and today's whatever would not have been on disk anyway |
 | refused-call-still-evicts | The forecast of holes covers only a call's largest blocks, so a load of weights or a call with smaller blocks among scattered views may evict idle sessions and still get `Full` (by reading) | not yet tried |  |
 | snug-memory-misses-when-starved | Short of processor time, nearly full hosts evict sessions that could have moved | open | `snug-memory-misses-when-starved` |
 | repair-without-etcd-doubles-fragments | While etcd is down, nodes that see two losses in different orders may give one stand-in two fragments of a chunk, so the chunk outlasts fewer losses than its parity suggests | not yet tried |  |
-| repair-evicts-idle-sessions | If no host has room, or room within the quota, a repair evicts the idlest sessions from the drives | not yet tried |  |
+| repair-evicts-idle-sessions | If no host has room, or room within the quota, a repair evicts the idlest sessions from the drives | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
 | small-drives-evict-beside-room | With no more hosts than fragments, or a few large hosts among many small ones, the small drives evict while others have room | not yet tried |  |
 | crash-forgets-order-of-reads | A node that crashes or drops its copy before its round of 30 s reports none of its reads, so full drives may evict a prompt that is in use before idle sessions | not yet tried |  |
-| put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | not yet tried |  |
+| put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | open | `put-for-reused-name-is-freed` |
 | repair-may-miss-a-chunk | A chunk once stayed unrepaired after a host was lost during a partition; that code is gone, but the cause was never traced | not yet tried |  |
 | stalled-publisher-delays-repair | A stalled publisher keeps its claim on disk space for up to 120 s, and repairs that fit nowhere keep taking turns, so a version stays on one copy for one or more `repair_after` (29 s instead of 2) and other publishes get `Full` | not yet tried |  |
 | healthy-shard-waits-for-etcd | If etcd fails between the seal and the swap of a handover, that shard answers nothing until etcd is back | open | `healthy-shard-waits-for-etcd` |
@@ -57,14 +57,14 @@ Each is described as it was then, and some rows overlap.
 | rot-makes-append-full | If memory rots in a session that takes over half of it, storing that session again keeps getting `Full`; the cause is untraced | fixed | [The entry](bugs/rot-makes-append-full.md) |
 | frozen-publisher-blocks-repeat | A publisher that freezes keeps its placement group's lock for 120 s, during which a repeat of that publish fails as `Unavailable` | fixed | `a_repeat_passes_a_frozen_publisher_which_then_ends_well_too` |
 | hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried |  |
-| two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | not yet tried |  |
+| two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | open | `two-hosts-both-unready` |
 | multiconnector-drops-handshake | `MultiConnector` passes on only its first child's handshake, so ours and NIXL's cannot both be its children (by reading), and a decoder of another namespace then waits out `timeout` for each request | fixed | [Journal](bugs/vllm-dies-beside-nixl.md) |
 | abort-fix-untried-with-ranks | The fix for a client that hangs up during LMCache's load, which ended vLLM, was never run with several ranks or with vLLM's own copy of that connector, so the crash may remain there (suspected) | no bug | It did not happen with two ranks, in 99 aborts at random times and 629 right answers. vLLM's own copy of that connector is not ours, and was not tried |
 | other-connectors-untried-beside-ours | Three bugs gave wrong tokens with LMCache beside our connector under `MultiConnector`, two of them fixed for LMCache alone, and no other connector was tried (suspected) | fixed | It showed with NIXL's. [Journal](bugs/vllm-saves-another-connectors-pages.md) |
 | reset-refused-beside-other-connector | Under `MultiConnector`, another connector's load still makes a reset of the cache return false, and a forced one raise; the limit is vLLM's own | no bug | It showed, in 1 of 16 forced resets without our connector too. The limit is vLLM's own, and the answers stayed right |
-| time-namespace-without-proc | An engine in a time namespace without `/proc` misreads deadlines, so with its clock behind every call expires before it starts | not yet tried |  |
+| time-namespace-without-proc | An engine in a time namespace without `/proc` misreads deadlines, so with its clock behind every call expires before it starts | open | `time-namespace-without-proc` |
 | dead-nodes-arena-stays | After a node restarts, its whole old arena stays allocated while any engine is stopped or has no `/proc`, which doubles the host's memory | open | `dead-nodes-arena-stays` |
-| reloaded-tensor-pins-model | A tensor that an engine keeps from a reload of weights pins that whole model in the node's memory until it is dropped | not yet tried |  |
+| reloaded-tensor-pins-model | A tensor that an engine keeps from a reload of weights pins that whole model in the node's memory until it is dropped | no bug | By reading: a kept tensor is a view, and a view is promised to keep its pin until it is released. No page promises that a reload copies what the model keeps |
 | late-open-recreates-freed-session | The open of a turn that fell back can land after the session's free, and makes an empty session that stays until eviction overtakes it, so for ever in a cluster that never evicts | fixed | "Keep a turn's late open from bringing a freed session back" |
 | lost-sessions-stay-listed | Records of which nothing is left stay in the directory while any of their holders is away, and until their age has doubled if the owner fails just after a hint | not yet tried |  |
 | shared-shard-stored-twice | Shared weight files that an earlier release doubled stay doubled, and under a limit that `statvfs` does not show each try of a repair writes its part again | not yet tried |  |
@@ -75,19 +75,19 @@ Each is described as it was then, and some rows overlap.
 | overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | not yet tried |  |
 | resolve-loses-moving-session | A resolve misses a session that moves more than three times during it, and by keys after one move if many hosts are indexed at that key | not yet tried |  |
 | slow-handover-makes-turns-fall-back | One call to etcd that takes most of a second during a planned handover makes turns fall back; three simulated runs with that verdict were not traced | not yet tried |  |
-| two-host-stop-outruns-copies | On two hosts, a SIGTERM before the other is ready waits only 20 s for the copies that it owes, and the rest is missed while it is away | not yet tried |  |
+| two-host-stop-outruns-copies | On two hosts, a SIGTERM before the other is ready waits only 20 s for the copies that it owes, and the rest is missed while it is away | no bug | By reading: 0.1.0's docs/policies.md gives the 20 s. Then and today, a stop without a miss is promised only if the others answer and the handover takes under 25 s |
 | turn-misses-other-sessions | A turn whose session has some of its keys misses up to a fifth of its prompt although another session has those blocks | open | `turn-misses-other-sessions` |
 | forks-of-cut-parent-miss-a-chunk | If a parent is freed or truncated and its forks are on over four hosts, a search that ends within what they inherited can miss up to 63 blocks | not yet tried |  |
-| same-keys-on-disk-hide-a-version | A search by `versions` may miss where over three sessions on disk have the same keys with other bytes, and any search may while their manifests take over 0.2 s | not yet tried |  |
-| search-short-for-five-seconds | Where a session's first keys were also put, `prefix_len` and `resolve` may be short for five seconds after a lookup in vain | not yet tried |  |
+| same-keys-on-disk-hide-a-version | A search by `versions` may miss where over three sessions on disk have the same keys with other bytes, and any search may while their manifests take over 0.2 s | open | `same-keys-on-disk-hide-a-version`. Slow manifests were not tried |
+| search-short-for-five-seconds | Where a session's first keys were also put, `prefix_len` and `resolve` may be short for five seconds after a lookup in vain | no bug | By reading: the semantics give these five seconds, in 0.1.0 and today. The result is a miss |
 | overload-by-keys-misses-untraced | At twice the load by keys, 18% of the blocks were missed with no turn shed, and the cause was not traced | not yet tried |  |
 | waiting-resolves-test-failed-once | The test that resolves by keys wait for each other and miss nothing failed once, for a cause that is unknown (suspected) | not yet tried |  |
 | refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | not yet tried |  |
 | one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
 | backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | not yet tried |  |
-| doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | not yet tried |  |
-| spent-latest-is-never-returned | A model in which an engine published a version called `latest` before the fix can never have that alias | not yet tried |  |
+| doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | open | `doctor-misses-foreign-lock` |
+| spent-latest-is-never-returned | A model in which an engine published a version called `latest` before the fix can never have that alias | no bug | By reading: 0.1.0 already refuses a version called `latest`, so no release can spend the name. A name that an earlier build spent keeps its contents for ever, as promised |
 | picker-undoes-a-move | If a session's name exists in two namespaces, a restart of the picker or a move of the unused session sends turns to the wrong host | open | `picker-undoes-a-move` |
 | checker-excuses-real-failures | `tensorkeel check` excuses every miss by keys during any partition and every fallback during a node's own stall, and in guests nearly every timeout; its newer faults begin only after the short checks have ended | not yet tried | Its excuses of `shed` and `stale` are [narrowed](bugs/any-fault-excuses-shed-and-stale.md). The others stay |
 
@@ -96,11 +96,11 @@ Each is described as it was then, and some rows overlap.
 | fault | what was admitted | state | test, fix or reason |
 |---|---|---|---|
 | repair-falls-behind-losses | With 6+2 and two of twelve hosts wiped every 30 s, 0.14% to 0.94% of blocks were missed (3.65% by keys), often whole sessions; slow repair is only the likely cause, and `losses` was not run after the last change | open | `two-wipes-leave-chunks-unrepaired` shows its probable cause, not the misses |
-| fork-lost-after-parents-free | A parent's free takes its unwritten blocks out of the write queue, so its fork loses them if the host dies soon after; the audit was changed to excuse that (4% of seeds, 7bf90cda), and one later loss in 110 seeds is unexplained | not yet tried |  |
+| fork-lost-after-parents-free | A parent's free takes its unwritten blocks out of the write queue, so its fork loses them if the host dies soon after; the audit was changed to excuse that (4% of seeds, 7bf90cda), and one later loss in 110 seeds is unexplained | no bug | In two tries a parent with 24 MiB unwritten was forked, on its own host and on another, and freed. All of the fork was on the drives within seconds. No page has promised a block that is not yet written. The one simulated loss was not traced |
 | campaign-seeds-still-fail | About one seed in a hundred of the whole-node campaigns still fails, for no stated cause, so CI runs none, and no campaign of an hour has been run | not yet tried |  |
 | sigterm-overruns-25-s | On starved processors two SIGTERMs took 28 and 29 s, where docs/policies.md says 25 s at most; not traced, and 37f2b92f changes only paced drains | not yet tried |  |
 | shed-after-the-fault-has-ended | Six searches were marked `shed` up to 4 s after a cut or pause had ended, and one missed a put; not traced | not yet tried |  |
-| unsaved-turns-while-a-shard-is-down | A fallen-back turn whose put begins in a shard that is down stores nothing, nor do its next turns, so one session missed the same 4,500 blocks in four turns | not yet tried |  |
+| unsaved-turns-while-a-shard-is-down | A fallen-back turn whose put begins in a shard that is down stores nothing, nor do its next turns, so one session missed the same 4,500 blocks in four turns | no bug | By reading: 0.1.0's semantics say that the next turn then misses those blocks, and today's that they are counted in `unsaved`. Nothing was acknowledged |
 | drain-does-not-end | On 25 separate machines none of three drains had ended after a minute; full drives are the probable cause, but the logs were not kept and that run was not repeated | not yet tried |  |
 | marks-erase-a-live-fragment | Holders erase a listed chunk if it changes shards during two censuses with both claims lost, or if its only lister is a new fork whose shard is down for over 30 s; the documents name only the second | not yet tried |  |
 | old-chains-outlast-a-free | Chains stored by 765fa00e have no session name to ask about, so after an upgrade a fault can still keep them beyond their session's free (inferred) | not yet tried |  |
@@ -111,7 +111,7 @@ Each is described as it was then, and some rows overlap.
 | snug-memory-on-full-or-slow-drives | Three seeds missed blocks during an overfill with snug memory on full or slow drives; they were not traced, and that combination is no longer run | open | `the_promises_hold_with_snug_memory_on_full_drives` |
 | harbor-by-keys-with-disks-misses | Without any fault, 400 hosts by keys with disks on a saturated machine missed 2.6 million blocks in one run, and 15,805 in a later one | not yet tried |  |
 | bystanders-miss-under-faults | Through drains, a partition and power loss on 25 machines, 0.21% of blocks were missed, nearly half by sessions that no fault touched, and misses were not judged | not yet tried |  |
-| write-debt-evicts-beside-room | A host that is over its `cache_write_budget` pauses migration, so it evicts only copies although another host has room | not yet tried |  |
+| write-debt-evicts-beside-room | A host that is over its `cache_write_budget` pauses migration, so it evicts only copies although another host has room | open | `write-debt-evicts-beside-room` |
 | aborted-turn-loses-the-state | A hybrid's turn that is aborted after its first blocks has already cut the old state, so the next turn goes back to a milestone | open | `aborted-turn-loses-the-state` |
 | drives-evict-before-they-hear-of-frees | With over 16 owners, drives that turn over within seconds evict live sessions while freed blocks remain, against docs/disks.md | not yet tried |  |
 | slow-link-turn-failed | With one link at 10 Mbit/s, one turn failed or missed a block; the script could not then tell that from wrong bytes, and no cause is given | not yet tried |  |
@@ -123,7 +123,7 @@ Each is described as it was then, and some rows overlap.
 | hybrid-speculation-never-run | Hybrids with speculative decoding are no longer refused, although EAGLE, draft models and Mamba were never run (a risk) | not yet tried |  |
 | forked-child-cannot-connect | With an extension from `cargo build --workspace`, a forked child that closes its descriptors cannot connect; the shipped build avoids that by leaving a feature out | not yet tried |  |
 | lmcache-drops-partial-stores | Objects that only some ranks store again through LMCache are dropped, after being held locked for up to the timeout | not yet tried |  |
-| broken-idle-drive-goes-unnoticed | Nothing reads an idle drive, so a broken one is not made up for until it is used; the audit now uses it first (6450c611) | not yet tried |  |
+| broken-idle-drive-goes-unnoticed | Nothing reads an idle drive, so a broken one is not made up for until it is used; the audit now uses it first (6450c611) | open | `idle-drive-fails-unnoticed` |
 | expired-writer-repeats-a-write | A departed host's receipt goes after an hour, which is safe only if no owner's list of members is an hour behind; the journal argues that only a cancellation could be repeated | not yet tried |  |
 | deleted-versions-grow-for-ever | Each deleted version leaves two keys in etcd, and a backup reads all keys in one request of at most 256 MiB, which about a million would exceed (not tried) | open | `deleted-versions-grow-for-ever` |
 | descriptors-rise-without-disks | The soak without disks failed one of three runs on descriptors that rose by 3.2%, which is only partly explained | not yet tried |  |
@@ -143,26 +143,26 @@ Each is described as it was then, and some rows overlap.
 | rollback-witness-expires | Then: No limit in the promise. Since: "A note counts for at least two hours and 1,024 starts of nodes" | not yet tried |  |
 | cut-blocks-need-room | Then: Freed and truncated blocks are discarded "beginning within two minutes"; the exception was a known issue. Since: Cut blocks "take up to a minute more, and need room to copy the rest, in memory and with its parity on the drives" | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-may-lose-its-blocks | Then: If a holder erases a fork's fragments, "the others then make them again within seconds" (disks.md). Since: A new fork may lose them "if its parent is freed and its shard stays down for over 30 s" | not yet tried |  |
-| silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | not yet tried |  |
+| silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | open | `expiry-loses-sessions` |
 | silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | not yet tried |  |
 | no-rolling-upgrade | Then: "A release works with the one before it and the one after it". Since: That sentence stays, and then: "Protocol version 10 works with no earlier one", and "Going back loses cached sessions" | no bug | The price of fixes that changed messages: one stop of the cluster, in the changelog. What was stored opens whole |
 | third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | not yet tried |  |
 | append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | not yet tried |  |
 | lifetime-ends-while-in-use | Then: Freed "once its home has not used it for that long". Since: "Uses on a home that is cut off do not count", and it can end a minute or more late | open | `lifetime-frees-session-in-use` |
-| quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | not yet tried |  |
+| quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | no bug | By reading: 0.1.0's docs/disks.md already has a drain use only room "within quotas", unless it is given `--evict`. The drain fails and loses nothing |
 | crash-loses-the-latest-state | Then: Each chunk is written "soon after its append". Since: A hybrid's state is kept off the drives: "A crash loses the latest state" | not yet tried |  |
-| returning-host-erases-later | Then: One that was away erases "when it is back". Since: "once it has heard from every shard", so one dead shard holds that up. promises.md has the old words | not yet tried |  |
+| returning-host-erases-later | Then: One that was away erases "when it is back". Since: "once it has heard from every shard", so one dead shard holds that up. promises.md has the old words | open | `returning-host-keeps-freed-blocks` |
 | free-no-longer-waits | Then: A free "waits until every node that answers has let go" of put blocks, and later hits "ask no other node". Since: After a fault removal takes "up to a minute". Each hit asks the shard, and is otherwise `stale` or missed | no bug | The price of the fix for three leaks (7f26f44e). No freed block is served unmarked meanwhile, since each hit asks the shard |
 | any-turn-can-be-shed | Then: Only a caller's fetch limit marked a resolve `shed`. Since: In overload, opens, appends and puts give `Shed`, and a resolve's rest may be "unknown" | no bug | The price of the fix for turns that failed in overload. Nothing is written, and the error says so |
 | handle-may-refuse-to-resolve | Then: A superseded handle "gives its own blocks or a miss". Since: It may also resolve to `Moved` | no bug | The price of a fix: the error replaces a wrong count |
 | replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`. Ranks' turns [now truncate first too](bugs/replace-is-full-for-ever.md) |
 | repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | not yet tried |  |
 | chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried |  |
-| crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | not yet tried |  |
+| crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | no bug | By reading: 0.1.0 allowed any miss by keys once a parent was freed, and today's exception is narrower. A truncated parent is the row forks-of-cut-parent-miss-a-chunk |
 | small-ulimit-is-denied | Then: No such limit. Since: A `ulimit -f` below the node's memory gives `Denied` for writes of over 64 KiB | no bug | The price of [the fix for stray writes](bugs/stray-write-changes-another-engines-block.md) |
 | unwritable-disks-stop-failover | Then: Only an outage of etcd held up changes of ownership. Since: "The same holds while no node can write to its `data_dir`" | no bug | The price of [the fix for rollbacks](bugs/rollback-without-a-witness.md) |
 | metrics-name-namespaces | Then: "Its metrics name models". Since: "models and namespaces", by default to anybody | no bug | By reading: docs/security.md says what the port shows. No page promised to hide a namespace, and a token does |
-| repair-may-evict | Then: "Repair gives way to turns". Since: "Repair yields to turns, and may evict" | not yet tried |  |
+| repair-may-evict | Then: "Repair gives way to turns". Since: "Repair yields to turns, and may evict" | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
 | promises-lost-in-shortening | Then: "No error quotes a key's file"; once a node has ended, "its engines give its memory back to the system". Since: Neither is on these pages | not yet tried |  |
 
 ## Caveats in the manual
@@ -178,10 +178,10 @@ Each is described as it was then, and some rows overlap.
 | engines-are-administrators | By default only the node's user and root can connect, and such an engine may also delete versions, drop and drain | no bug | By reading: docs/security.md gives the node's user and root those rights, and engines of another user lack them. A process of the node's user could also kill it or delete its files |
 | racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | no bug | By reading: the promise is two hosts, and a node cannot know its rack unless it is told |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
-| node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | not yet tried | In one try the restore refused, since nodes still listened. A node that it cannot reach is not tried |
+| node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | no bug | Both runbooks begin with stopping every node, and name this result. A restore refuses while it reaches one. In a try with one of four cut off, that node marked its reads `stale` and confirmed no open, append or alias. It served its own earlier put unmarked, as a silent holder may |
 | loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | open | `loaders-accept-stale-weights`, [fixed in part](bugs/loaders-accept-stale-weights.md). A version that is named itself still opens, marked `stale` |
-| expiry-loses-sessions | An outage of several racks for over an hour expires their hosts, and loses sessions whose drives are intact | not yet tried |  |
-| autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | not yet tried |  |
+| expiry-loses-sessions | An outage of several racks for over an hour expires their hosts, and loses sessions whose drives are intact | open | `expiry-loses-sessions` |
+| autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | no bug | By reading: 0.1.0 says nothing of autoscalers, and docs/kubernetes.md says that none waits. A stop without a miss is promised only once `drain` has returned, and both versions say that warm drives need `--evict` |
 | lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | no bug | By reading: the list's survival is promised only with a backup, and docs/semantics.md gives the small clusters that lack one. The result is a miss |
 | hybrid-state-is-not-written | The adapters keep a hybrid's latest state off the drives, so one crash loses it whatever the parity | not yet tried |  |
 | prune-deletes-served-weights | A prune deletes a version that engines still serve from copied weights, or that is open only on a silent node | fixed | [Journal](bugs/prune-deletes-copied-weights.md) |
@@ -192,13 +192,13 @@ Each is described as it was then, and some rows overlap.
 | kv-events-store-prompts | Turning on vLLM's KV events stores prompts' tokens where any user of a node can read them, and shared ones outlast a free | not yet tried |  |
 | data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | no bug | By reading: Only the cache's records are promised encryption, once a key is given. docs/security.md and docs/tenants.md say so |
 | flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | no bug | By reading, the page was wrong: a node can only discard. docs/tenants.md now says what the flash needs to forget |
-| http-port-is-open | The shipped settings serve metrics with models and namespaces to anybody, and sessions' and tenants' names to every local user | not yet tried |  |
-| revocation-has-gaps | A revoked certificate still works on nodes without the new list and on open connections to etcd, a renewed one stays valid, and etcd's own is never checked | not yet tried |  |
+| http-port-is-open | The shipped settings serve metrics with models and namespaces to anybody, and sessions' and tenants' names to every local user | no bug | By reading: docs/security.md says what the port shows to whom, in 0.1.0 and today. No page promises to hide names without a token |
+| revocation-has-gaps | A revoked certificate still works on nodes without the new list and on open connections to etcd, a renewed one stays valid, and etcd's own is never checked | no bug | By reading: docs/security.md and the runbook state all four limits, in 0.1.0 and today. A revocation is promised for one certificate, on the nodes that have the list, and on etcd after its restart |
 | picker-is-unprotected | The picker sees every prompt, and has no TLS or authentication; the chart offers it as a Service | fixed | "Close gaps in revocations, keys and the picker's port" |
 | one-engine-pins-everything | There is no byte quota by default and pins never time out, so one engine or its forked child can leave all others with `Full` | no bug | By reading: a view must keep its bytes, so a pin cannot time out. `Full` is the stated answer, and `engine_quota` bounds one engine |
 | session-name-lets-anybody-replace-it | Whoever sends a session's name replaces its blocks with those of another prompt | no bug | An assumption: names are labels, not credentials. It costs misses, and no wrong block, since keys cover the prompt |
 | pin-misses-checkpoints | Pinning a hybrid's session does not keep its earlier checkpoints | not yet tried |  |
-| late-host-misses-after-a-start | After a stop of the whole cluster, turns miss what is on hosts that start over 10 s late | not yet tried |  |
+| late-host-misses-after-a-start | After a stop of the whole cluster, turns miss what is on hosts that start over 10 s late | no bug | By reading: the runbook and the semantics give the 10 s, in 0.1.0 and today, and say to wait until every node is ready. The result is a miss while a holder is down |
 | deployment-never-run | The image, the chart's pods, the systemd unit and etcd with users have never been deployed or tested (a risk) | not yet tried |  |
 
 ## Pages that disagree

@@ -151,3 +151,10 @@ class Cluster:
 
 def hosts(count, *flags):
     return {f"n{i}": ["--lease=1s", *flags] for i in range(count)}
+
+
+def group(cluster, via, session):
+    """The owner and the backups of a session's shard, in this kind of cluster or a `LocalCluster`."""
+    line = [BINARY, "explain", "session", session, "-n", NAMESPACE, "--json", "--socket", cluster.socket(via)]
+    shard = json.loads(subprocess.run(line, capture_output=True, timeout=100).stdout)["shard"]
+    return [shard["owner"], *shard["backups"]]
