@@ -122,17 +122,21 @@ impl Catalog {
             .collect()
     }
 
-    /// Lists those of `names` as [absent](Census::absent) that are no members.
+    /// Lists those of `names` as [absent](Census::absent) that are no members, and those of `transient` as expired.
     ///
     /// A name counts once in each generation, so that a node that has been forgotten stays so.
-    pub async fn note_absent(&self, names: &BTreeSet<Name>) -> Result<()> {
+    pub async fn note_absent(&self, names: &BTreeSet<Name>, transient: &BTreeSet<Name>) -> Result<()> {
         let known = self.transact(vec![Op::get_prefix(self.keys.all_former())]).await?.records;
         let known = BTreeSet::from_iter(known.iter().map(|record| &record.key[..]));
-        let mut unknown = names.clone();
+        let mut unknown = names | transient;
         unknown.retain(|name| !known.contains(&self.keys.former(NodeKey::of(name))[..]));
         for member in unknown.into_iter().map(|name| Member::new(name, Incarnation(1), String::new())) {
             let is_no_member = Compare::modified_at(self.keys.member(member.id.key), 0);
-            let note = Op::put(self.keys.absent(member.id.key), encode(&member));
+            let key = match names.contains(&member.name) {
+                true => self.keys.absent(member.id.key),
+                false => self.keys.expired(member.id.key),
+            };
+            let note = Op::put(key, encode(&member));
             let former = self.keys.former(member.id.key);
             let is_news = Compare::modified_at(former.clone(), 0);
             let count = || Op::put(former.clone(), Bytes::new());

@@ -22,11 +22,15 @@ use super::{Saves, blocking};
 const FILE_NAME: &str = "members.json";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// The members of one generation of a cluster whose disks may have weights.
-#[derive(Serialize, Deserialize)]
+/// The members of one generation of a cluster.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Roster {
     cluster: u64,
+    /// Those whose disks may have weights.
     members: BTreeSet<Name>,
+    /// The others hold nothing up, but may have blocks. So an erasure must name them.
+    #[serde(default)]
+    transient: BTreeSet<Name>,
 }
 
 impl Roster {
@@ -40,7 +44,7 @@ impl Roster {
             fs::read(data_dir.join(FILE_NAME)).ok().and_then(|it| serde_json::from_slice::<Self>(&it).ok());
         let Some(last) = last.filter(|last| cluster.succeeds(ClusterId(last.cluster))) else { return Ok(()) };
         loop {
-            match catalog.note_absent(&last.members).await {
+            match catalog.note_absent(&last.members, &last.transient).await {
                 Err(error) if error.is_retryable() => warn!(%error, "waiting for the metadata store"),
                 outcome => return outcome,
             }
@@ -50,16 +54,21 @@ impl Roster {
 
     /// Follows the members from now on.
     pub(crate) async fn keep(saves: Rc<Saves>, data_dir: PathBuf, cluster: ClusterId) {
-        let (mut changes, mut written) = (saves.member_changes.subscribe(), BTreeSet::new());
+        let (mut changes, mut written) = (saves.member_changes.subscribe(), None);
         changes.mark_changed();
         while changes.changed().await.is_ok() {
-            let lasting = (saves.members)().into_iter().filter(|member| !member.transient);
-            let members = BTreeSet::from_iter(lasting.map(|member| member.name));
-            if members != written {
-                let (roster, data_dir) =
-                    (Self { cluster: cluster.0, members: members.clone() }, data_dir.clone());
-                match blocking(move || roster.write(&data_dir)).await {
-                    Ok(()) => written = members,
+            let all = (saves.members)();
+            let names =
+                |transient| all.iter().filter(move |it| it.transient == transient).map(|it| it.name.clone());
+            let roster = Self {
+                cluster: cluster.0,
+                members: names(false).collect(),
+                transient: names(true).collect(),
+            };
+            if !all.is_empty() && written.as_ref() != Some(&roster) {
+                let (draft, data_dir) = (roster.clone(), data_dir.clone());
+                match blocking(move || draft.write(&data_dir)).await {
+                    Ok(()) => written = Some(roster),
                     Err(error) => warn!(%error, "cannot note the cluster's members"),
                 }
             }

@@ -187,3 +187,29 @@ fn a_name_outlasts_a_crash_just_after_its_publish_and_the_loss_of_the_publishers
         Ok(())
     });
 }
+
+#[test]
+fn an_erasure_names_a_transient_host_that_joined_after_the_backup() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let backup = sim.catalog().back_up().await?;
+        let late = sim.add_host().await?;
+        sim.terminate(late).await?;
+        sim.add_arg(late, "--transient");
+        sim.restart(late);
+        sim.ready().await?;
+        sim.rest(5).await;
+        // What etcd knew of it is lost.
+        sim.running().into_iter().for_each(|host| sim.kill(host));
+        sim.forget(late).await?;
+
+        restore(&sim, &backup, &[0, 1, 2]).await?;
+
+        let name = Name::new(&sim.name(late))?;
+        assert_eq!(sim.client(0).erase_tenant("acme").await?.unreachable, std::slice::from_ref(&name));
+        assert_eq!(sim.catalog().absent().await?, []);
+        assert!(sim.catalog().forget_absent(&name).await?);
+        assert_eq!(sim.client(0).erase_tenant("acme").await?.unreachable, []);
+        Ok(())
+    });
+}
