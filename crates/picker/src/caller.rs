@@ -1,17 +1,22 @@
-//! A caller's connection, which fails once its certificate is revoked.
+//! A caller's connection, which fails once its certificate is revoked, or its authority is no longer trusted.
 
 use std::io;
 use std::path::PathBuf;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tensorkeel_trust::Credentials;
+use rustls::RootCertStore;
+use rustls::pki_types::UnixTime;
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use tensorkeel_trust::{Credentials, ShortChains};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 use tonic::transport::server::Connected;
 
-/// Nothing is read from a caller by revocations that are older.
+/// Nothing is read from a caller by files that are older.
 const MAX_AGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Caller<S> {
@@ -19,11 +24,16 @@ pub(crate) struct Caller<S> {
     credentials: Credentials,
     dir: PathBuf,
     judged: Instant,
+    /// Its certificate is judged as of this time, so mere expiry ends no connection.
+    since: UnixTime,
+    /// The contents of the last file of authorities by which it was.
+    authorities: Vec<u8>,
 }
 
 impl<S> Caller<S> {
     pub(crate) fn new(stream: TlsStream<S>, credentials: Credentials, dir: PathBuf) -> io::Result<Self> {
-        let mut this = Self { stream, credentials, dir, judged: Instant::now() };
+        let (authorities, since) = (credentials.pem()[0].to_vec(), UnixTime::now());
+        let mut this = Self { stream, credentials, dir, judged: Instant::now(), since, authorities };
         this.judge().map(|()| this)
     }
 
@@ -34,6 +44,26 @@ impl<S> Caller<S> {
         self.judged = Instant::now();
         Ok(())
     }
+
+    /// Files that cannot be loaded may be half replaced, and change nothing.
+    fn check_authority(&mut self) -> io::Result<()> {
+        let newer = Credentials::load(&self.dir).ok().filter(|it| it.pem()[0] != self.authorities);
+        if let Some((newer, [own, rest @ ..])) = newer.zip(self.stream.get_ref().1.peer_certificates()) {
+            verifier(&newer)?.verify_client_cert(own, rest, self.since).map_err(io::Error::other)?;
+            self.authorities = newer.pem()[0].to_vec();
+        }
+        Ok(())
+    }
+}
+
+/// Judges callers by the authorities of `credentials`.
+#[allow(deprecated, reason = "ring is the only provider")]
+pub(crate) fn verifier(credentials: &Credentials) -> io::Result<Arc<dyn ClientCertVerifier>> {
+    let mut roots = RootCertStore::empty();
+    credentials.authorities().into_iter().try_for_each(|it| roots.add(it)).map_err(io::Error::other)?;
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build();
+    Ok(Arc::new(ShortChains(callers.map_err(io::Error::other)?)))
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Caller<S> {
@@ -43,6 +73,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Caller<S> {
                 Ok(newer) => self.credentials = newer,
                 Err(error) => tracing::warn!(%error, "cannot read the revocations"),
             }
+            self.check_authority()?;
             self.judge()?;
         }
         Pin::new(&mut self.stream).poll_read(cx, buf)

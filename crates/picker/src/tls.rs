@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig};
-use tensorkeel_trust::{Credentials, ShortChains};
+use rustls::ServerConfig;
+use tensorkeel_trust::Credentials;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, verifier};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 512;
@@ -55,13 +54,11 @@ impl Tls {
 
     #[allow(deprecated, reason = "ring is the only provider")]
     fn load(&self) -> Result<(Credentials, TlsAcceptor), Failure> {
-        let (credentials, mut roots) = (Credentials::load(&self.0)?, RootCertStore::empty());
-        credentials.authorities().into_iter().try_for_each(|authority| roots.add(authority))?;
+        let credentials = Credentials::load(&self.0)?;
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(Arc::new(ShortChains(callers)))
+            .with_client_cert_verifier(verifier(&credentials)?)
             .with_single_cert(credentials.chain(), credentials.key())?;
         config.alpn_protocols = vec![b"h2".into()];
         Ok((credentials, Arc::new(config).into()))
@@ -70,6 +67,9 @@ impl Tls {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use rustls::RootCertStore;
     use tensorkeel_trust::{Authority, CERTIFICATE_FILE, MEMBER_NAME, Role};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -113,8 +113,33 @@ mod tests {
     }
 
     #[tokio::test]
-    #[allow(deprecated, reason = "ring is the only provider")]
     async fn an_open_connection_ends_once_its_caller_is_revoked() -> Result<(), Failure> {
+        check_that_it_ends_after(|authority, picker, gateway| {
+            authority.revoke(&gateway.join(CERTIFICATE_FILE))?;
+            authority.give_revocations(picker)?;
+            Ok(())
+        })
+        .await
+    }
+
+    #[tokio::test]
+    async fn an_open_connection_ends_once_its_authority_is_replaced() -> Result<(), Failure> {
+        check_that_it_ends_after(|_, picker, _| {
+            Authority::open(tempfile::tempdir()?.path())?.issue(
+                Role::Node,
+                Duration::from_secs(3600),
+                picker,
+            )?;
+            Ok(())
+        })
+        .await
+    }
+
+    /// `change` gets the authority, and the picker's and the caller's directories.
+    #[allow(deprecated, reason = "ring is the only provider")]
+    async fn check_that_it_ends_after(
+        change: fn(&Authority, &Path, &Path) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         let ours = tempfile::tempdir()?;
         let authority = Authority::open(ours.path())?;
         let [picker, gateway] = ["picker", "gateway"].map(|name| ours.path().join(name));
@@ -136,8 +161,7 @@ mod tests {
             near.flush().await?;
             assert_eq!(far.read_u8().await.ok(), expected);
             if expected.is_some() {
-                authority.revoke(&gateway.join(CERTIFICATE_FILE))?;
-                authority.give_revocations(&picker)?;
+                change(&authority, &picker, &gateway)?;
             }
         }
         Ok(())
