@@ -122,7 +122,7 @@ pub struct Settings {
     #[serde(deserialize_with = "text")]
     pub link_rate: Option<String>,
     /// When to send bf16 and fp8 numbers packed, which is exact and saves 31% and 13%: never, auto or always.
-    /// `auto` packs unless too few processors are idle to keep up with the link [default: auto]
+    /// `auto` packs on links of up to 50 Gbit/s, and on faster ones if enough processors are idle [default: auto]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
     pub packing: Option<String>,
