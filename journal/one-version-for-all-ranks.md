@@ -21,7 +21,18 @@ So only the second and third options close `known_issues/lone-search-mixes-a-rel
 Likewise, ten searches of one rank look like a lead of ten requests. After the ranks have stored the key together, and have searched once more, the node takes them for the former.
 That is wrong for a rank that stays two or more requests for one key behind across a joint write of that key.
 
-A handle's views are not bound, since two sessions may rightly have two versions of a key. If one rank's handle cannot count its blocks and its turn goes by keys, only the append notices a difference.
+No rule in the node can do better, since each of these has the very calls of a case that a test requires to hit:
+
+| calls, where A is freed and B stored at the bar | they mix versions if | they must hit if | test |
+|---|---|---|---|
+| rank 0 gets A \| the others miss, and one asks again | that is a repeat | that is the next request | `a_late_rank_misses_once_if_the_first_ranks_version_is_gone` |
+| both ranks get A \| one asks again | its first search was a lone one | it was the other's fellow | `test_ranks_find_a_prompt_in_another_session_after_a_rewind` |
+| rank 0 gets A twice \| all store B, and go round twice | the others are two behind | rank 0 had searched alone | `searches_of_one_rank_cost_the_others_one_miss_of_what_they_store_anew` |
+
+The client library sees no more than the node does. Waiting for all ranks to ask at once proves nothing either: one's second search can meet another's first.
+Closing the first row alone would make an engine in step miss a second request whenever its late rank comes first, and would leave the other two.
+
+A turn does say which calls belong together. So [its views](bugs/ranks-turns-mix-versions.md) are held to one version however often each rank asks.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # An attempt at one rule for the versions that ranks get
 
-**Found by.** Independent testers (models). `ranks-turns-mix-versions`, `ranks-reads-mix-versions`, `lone-search-mixes-a-released-version` and `ranks-read-is-shed-without-a-limit` are all still open.
+**Found by.** Independent testers (models). `ranks-turns-mix-versions`, `ranks-reads-mix-versions`, `lone-search-mixes-a-released-version` and `ranks-read-is-shed-without-a-limit` were open. Three have been fixed since by [other](ranks-turns-mix-versions.md) [means](ranks-reads-mix-versions.md).
 
 **What was tried.** Commit e22dfb7e: what one rank is given, the others are owed, and they get that version or a miss. Calls are counted apart for each list of keys, for a session's reads and for its turns. The four scripts then passed once each.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The [rule that keeps ranks to one version](../one-version-for-all-ranks.md) marks its misses as shed. The miss is right, and its mark is not.
 
-**Fix.** None yet.
+**Fix.** They are plain misses. Searches by keys had the same mark, which also kept an adapter's late rank from joining the others' put.
 
-**Test.** `known_issues/ranks-read-is-shed-without-a-limit.py` is expected to fail.
+**Test.** `what_a_rank_must_miss_is_not_shed` in `crates/simcluster/tests/stories/rank_versions.rs`.
+
+**Cost.** A turn may search once more, in other sessions.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    Attachment, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Response, Search,
+    Attachment, InTurn, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Response, Search,
 };
 use tensorkeel_core::{Error, Key, KeyList, Name, Namespace, Result, SessionId, Version};
 
@@ -69,18 +69,27 @@ impl Cache {
     /// A key that was put is found wherever it stands in `keys`. A session's blocks are found at the
     /// positions that they have in the session.
     pub async fn resolve(&self, keys: impl Into<KeyList>) -> Result<Blocks> {
-        self.resolve_list(keys.into(), None, 0).await
+        self.resolve_list(keys.into(), None, 0, None).await
     }
 
     /// As [`Self::resolve`], ending at the first key that does not have its version.
     pub async fn resolve_exact(&self, keys: impl Into<KeyList>, versions: &[Version]) -> Result<Blocks> {
-        self.resolve_list(keys.into(), Some(versions), 0).await
+        self.resolve_list(keys.into(), Some(versions), 0, None).await
     }
 
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
     pub fn stream(&self, keys: impl Into<KeyList>, versions: Option<&[Version]>) -> Result<Stream> {
-        let keys = keys.into();
-        let search = Search::Stream(self.keyless_query(&keys, versions)?, self.client.fetch_limit);
+        self.stream_list(keys.into(), versions, None)
+    }
+
+    pub(crate) fn stream_list(
+        &self,
+        keys: KeyList,
+        versions: Option<&[Version]>,
+        turn: Option<Box<InTurn>>,
+    ) -> Result<Stream> {
+        let query = Query { turn, ..self.keyless_query(&keys, versions)? };
+        let search = Search::Stream(query, self.client.fetch_limit);
         Ok(Stream::new(self.client.clone(), self.namespace().clone(), UnsentSearch { search, keys }))
     }
 
@@ -102,8 +111,9 @@ impl Cache {
         keys: KeyList,
         versions: Option<&[Version]>,
         known: u32,
+        turn: Option<Box<InTurn>>,
     ) -> Result<Blocks> {
-        let query = Query { known, ..self.keyless_query(&keys, versions)? };
+        let query = Query { known, turn, ..self.keyless_query(&keys, versions)? };
         let search = Search::Resolve(query, self.client.fetch_limit);
         UnsentSearch { search, keys }.view(&self.client).await
     }
@@ -115,7 +125,7 @@ impl Cache {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
         let (namespace, versions) = (self.namespace().clone(), versions.map(<[_]>::to_vec));
-        Ok(Query { namespace, keys: Default::default(), versions, known: 0 })
+        Ok(Query { namespace, keys: Default::default(), versions, known: 0, turn: None })
     }
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Outline, Overlap, Part, Rank, Request,
-    Response, SessionRequest,
+    Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Listing, Outline, Overlap, Part, Rank,
+    Request, Response, SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
 
@@ -178,37 +178,21 @@ impl Session {
     // to 14 ms, was within the noise (journal/streaming.md).
     /// As [`Self::resolve_first`], but returns once `at_least` blocks are local. See [`Blocks::arriving`].
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
-        let session = self.shared.id.clone();
-        let (at_least, fetch_limit) = (at_least.min(limit), self.client.fetch_limit);
-        let request = |handle, certainty| SessionRequest::Resolve {
-            session,
-            handle,
-            certainty,
-            limit,
-            at_least,
-            fetch_limit,
-        };
-        self.view(request).await
+        self.view(limit, Some(at_least.min(limit))).await
     }
 
     /// The first batch of [`Self::stream`].
     pub(crate) async fn first_batch(&self, limit: u32) -> Result<Blocks> {
-        let (session, fetch_limit) = (self.shared.id.clone(), self.client.fetch_limit);
-        self.view(|handle, certainty| SessionRequest::Stream {
-            session,
-            handle,
-            certainty,
-            limit,
-            fetch_limit,
-        })
-        .await
+        self.view(limit, None).await
     }
 
-    async fn view(&self, request: impl FnOnce(Handle, Certainty) -> SessionRequest) -> Result<Blocks> {
+    async fn view(&self, limit: u32, at_least: Option<u32>) -> Result<Blocks> {
         let deadline = self.client.deadline();
         let connection = self.client.connection(deadline).await?;
         let (handle, certainty) = self.as_landed(&connection, deadline).await?;
-        let request = Request::Session(request(handle, certainty));
+        let (session, fetch_limit) = (self.shared.id.clone(), self.client.fetch_limit);
+        let listing = Listing { session, handle, certainty, limit, at_least, fetch_limit };
+        let request = JointRequest::List(listing).by(self.client.part);
         let (response, namespace) =
             (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
         self.client.blocks(connection, namespace, response, deadline).await

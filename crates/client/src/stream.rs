@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::{JointRequest, Request, SessionRequest};
+use tensorkeel_core::engine::JointRequest;
 use tensorkeel_core::{Namespace, Result, SessionId};
 use tokio::time::Instant;
 
@@ -73,11 +73,11 @@ impl Stream {
     async fn batch_after(&self, last: Blocks) -> Result<Blocks> {
         let (connection, pin) = last.pin();
         let request = match self.session.clone() {
-            Some(session) => Request::Session(SessionRequest::Next(session, pin)),
-            None => JointRequest::Next(self.namespace.clone(), pin).by(self.client.part),
+            Some(session) => JointRequest::NextListed(session, pin),
+            None => JointRequest::Next(self.namespace.clone(), pin),
         };
         let deadline = self.client.deadline();
-        let response = connection.call(request, Effect::Reads, deadline).await?;
+        let response = connection.call(request.by(self.client.part), Effect::Reads, deadline).await?;
         self.client.blocks(connection.clone(), &self.namespace, response, deadline).await
     }
 }

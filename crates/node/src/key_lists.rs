@@ -158,6 +158,7 @@ mod tests {
             keys: Arc::default(),
             versions: None,
             known: 0,
+            turn: None,
         };
         let (search, all) = (Search::PrefixLen(query), Vec::from_iter(keys.run_digests(None)));
         let mut attempt = |known: usize| {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Attachment, Destination, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, Search,
+    Attachment, Destination, InTurn, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, Search,
 };
 use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Version};
 use tokio::time::{sleep, timeout_at};
@@ -340,7 +340,8 @@ impl Turn {
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, 0);
         let (query, limit) = (self.cache.keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
-        let query = Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), ..query };
+        let query =
+            Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), turn: self.place(0), ..query };
         let request = JointRequest::Search(Search::Stale(self.id.name.clone(), query, limit));
         Ok(self
             .cache
@@ -352,8 +353,20 @@ impl Turn {
 
     async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32, known: u32) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, from);
-        let found = self.cache.resolve_list(keys, versions, known).await?.out_of(prompt.blocks() - from);
+        let found = self
+            .cache
+            .resolve_list(keys, versions, known, self.place(from))
+            .await?
+            .out_of(prompt.blocks() - from);
         Ok(self.refusal(&found, prompt.blocks() - from).unwrap_or(found))
+    }
+
+    /// What a search from this position on says, so that the node holds it to what the other ranks' handles give.
+    fn place(&self, from: u32) -> Option<Box<InTurn>> {
+        (self.cache.client.part != Part::WHOLE).then(|| {
+            let epoch = self.state.lock().session.as_ref().map(|session| session.handle().epoch);
+            Box::new(InTurn { session: self.id.name.clone(), epoch, from })
+        })
     }
 
     /// A miss of all `wanted` blocks, if the turn must not use those that were `found` by their keys.

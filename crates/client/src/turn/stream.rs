@@ -68,8 +68,7 @@ impl TurnStream {
                 let listed = match stream.next().await {
                     // The handle cannot count its blocks. The prompt can, and its keys find them too.
                     Err(Error::Moved(_)) => {
-                        let rest = self.turn.cache.stream(fitting(self.next_keys()), None)?;
-                        self.source = Source::Keys(rest, None);
+                        self.source = Source::Keys(self.stream_from(self.given)?, None);
                         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
                         return Box::pin(self.next()).await;
                     }
@@ -135,6 +134,11 @@ impl TurnStream {
         found.cut(found.len(), found.missed(), found.arriving(), is_stale)
     }
 
+    fn stream_from(&self, position: u32) -> Result<Stream> {
+        let keys = fitting(self.keys.slice(position as usize..self.keys.len()));
+        self.turn.cache.stream_list(keys, None, self.turn.place(position))
+    }
+
     fn next_keys(&self) -> KeyList {
         self.keys.slice(self.given as usize..self.keys.len())
     }
@@ -143,9 +147,8 @@ impl TurnStream {
     fn agreeing_part(&mut self, listed: &Blocks) -> Result<Blocks> {
         let keys = self.next_keys();
         let Some(agreed) = self.turn.switch_to_keys(listed, &keys) else { return Ok(listed.clone()) };
-        let rest = keys.slice(agreed as usize..keys.len());
         let last = (self.given + listed.len() > 0).then(|| listed.none(0));
-        self.source = Source::Keys(self.turn.cache.stream(fitting(rest.clone()), None)?, last);
-        Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
+        self.source = Source::Keys(self.stream_from(self.given + agreed)?, last);
+        Ok(listed.cut(agreed, 0, keys.len() as u32 - agreed, listed.stale()))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{FetchLimit, NewBlocks, Part, PinId, Search};
-use crate::{Digest, Key, KeyList, Namespace, SessionId, Version};
+use crate::{Digest, Key, KeyList, Name, Namespace, SessionId, Stamp, Version};
 
 /// What an engine that knows no sessions can ask.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,19 @@ pub struct Query {
     pub versions: Option<Vec<Version>>,
     /// How many of the first keys the caller has already. A count does not look for those, and any version of them will do.
     pub known: u32,
+    /// Only one of several ranks gives it.
+    pub turn: Option<Box<InTurn>>,
+}
+
+/// The turn whose context a search goes on with.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InTurn {
+    /// Its session, in the search's namespace.
+    pub session: Name,
+    /// That of its handle, unless it has fallen back.
+    pub epoch: Option<Stamp>,
+    /// The position of the search's first key.
+    pub from: u32,
 }
 
 /// A search whose first keys are left out, because the node is likely to have them from an earlier one.

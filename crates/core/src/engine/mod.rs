@@ -29,14 +29,14 @@ pub use clock::clock_offset_us;
 pub use costs::{TurnCost, TurnCosts};
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
-pub use keys::{Attachment, KeyRequest, LongSearch, Put, Query};
+pub use keys::{Attachment, InTurn, KeyRequest, LongSearch, Put, Query};
 pub use models::ModelsRequest;
 pub use operator::{
     Erasure, NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, TenantInfo,
     Unlisted,
 };
 pub use part::{
-    Destination, EngineId, JointRequest, JointWrite, MAX_RANKS, Opening, Part, RankGroup, Search,
+    Destination, EngineId, JointRequest, JointWrite, Listing, MAX_RANKS, Opening, Part, RankGroup, Search,
 };
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Append, FetchLimit, Fork, KeyRequest, NewBlocks, Outline, PinId, Put, Query, Request, SessionRequest,
+    Append, Certainty, FetchLimit, Fork, Handle, InTurn, KeyRequest, NewBlocks, Outline, PinId, Put, Query,
+    Request, SessionRequest,
 };
 use crate::{
     BlockInfo, Error, Key, KeyId, KeyList, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Slot, Version,
@@ -62,6 +63,27 @@ pub enum JointRequest {
     GivesUp(Destination, Slot),
     /// As [`SessionRequest::Read`].
     Read(SessionId, Option<FetchLimit>),
+    /// Answers a view of a handle.
+    List(Listing),
+    /// As [`SessionRequest::Next`].
+    NextListed(SessionId, PinId),
+}
+
+/// As [`SessionRequest::Resolve`], or as [`SessionRequest::Stream`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The session.
+    pub session: SessionId,
+    /// Which of its epochs.
+    pub handle: Handle,
+    /// How far its length can be trusted.
+    pub certainty: Certainty,
+    /// Blocks beyond this many are of no interest.
+    pub limit: u32,
+    /// How many blocks to wait for, unless it is a stream.
+    pub at_least: Option<u32>,
+    /// What waiting for them is worth.
+    pub fetch_limit: Option<FetchLimit>,
 }
 
 /// The requests that look for blocks by their keys.
@@ -270,6 +292,17 @@ impl From<Opening> for Request {
     }
 }
 
+impl From<Listing> for Request {
+    fn from(Listing { session, handle, certainty, limit, at_least, fetch_limit }: Listing) -> Self {
+        Self::Session(match at_least {
+            Some(at_least) => {
+                SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit }
+            }
+            None => SessionRequest::Stream { session, handle, certainty, limit, fetch_limit },
+        })
+    }
+}
+
 impl From<JointWrite> for Request {
     fn from(write: JointWrite) -> Self {
         match write {
@@ -296,12 +329,21 @@ impl Search {
     /// The same search for `keys`.
     #[must_use]
     pub fn of(mut self, keys: Arc<Vec<Key>>) -> Self {
+        self.query_mut().keys = keys;
+        self
+    }
+
+    /// Makes it a search of no turn.
+    pub fn take_turn(&mut self) -> Option<InTurn> {
+        self.query_mut().turn.take().map(|turn| *turn)
+    }
+
+    fn query_mut(&mut self) -> &mut Query {
         let (Self::Resolve(query, _)
         | Self::Stream(query, _)
         | Self::PrefixLen(query)
-        | Self::Stale(_, query, _)) = &mut self;
-        query.keys = keys;
-        self
+        | Self::Stale(_, query, _)) = self;
+        query
     }
 
     /// The same search for these first `versions`, answered in one view.
@@ -338,7 +380,9 @@ impl JointRequest {
             Self::Search(search) => search.query().namespace.clone(),
             Self::Enlist(namespace) | Self::Next(namespace, _) => namespace.clone(),
             Self::GivesUp(destination, _) => destination.namespace().clone(),
-            Self::Read(session, _) => session.namespace.clone(),
+            Self::Read(session, _) | Self::List(Listing { session, .. }) | Self::NextListed(session, _) => {
+                session.namespace.clone()
+            }
         }
     }
 
@@ -350,6 +394,10 @@ impl JointRequest {
             (Part::WHOLE, Self::Search(search)) => search.into(),
             (Part::WHOLE, Self::Read(session, limit)) => {
                 Request::Session(SessionRequest::Read(session, limit))
+            }
+            (Part::WHOLE, Self::List(listing)) => listing.into(),
+            (Part::WHOLE, Self::NextListed(session, pin)) => {
+                Request::Session(SessionRequest::Next(session, pin))
             }
             (Part::WHOLE, Self::Next(_, pin)) => Request::Keys(KeyRequest::Next(pin)),
             (Part::WHOLE, Self::GivesUp(_, slot)) => Request::Session(SessionRequest::IsDown(slot)),

@@ -84,7 +84,7 @@ pub(crate) struct WeakView {
 struct Pin {
     chunks: Rc<Vec<Chunk>>,
     guard: Rc<dyn Any>,
-    tied: Option<Rc<dyn Any>>,
+    tied: Vec<Rc<dyn Any>>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
     /// What follows, if this is the last view so far of a stream.
@@ -155,7 +155,7 @@ impl Engine {
             Pin {
                 chunks,
                 guard: Rc::new(guard),
-                tied: None,
+                tied: Vec::new(),
                 _charge,
                 count: self.pins.clone(),
                 backlog: None,
@@ -199,21 +199,27 @@ impl Engine {
 
     /// The version of each block of a `view` that has been pinned since this task last waited.
     pub(crate) fn versions_in(&self, view: &View) -> Vec<Version> {
+        self.map_blocks(view, |_, version| version)
+    }
+
+    /// The same with what `each` makes of a block's key and version.
+    pub(crate) fn map_blocks<T>(&self, view: &View, each: impl Fn(&[u8], Version) -> T) -> Vec<T> {
         let grants = self.grants.borrow();
         let blocks = grants.pins[&view.pin].chunks.iter().zip(&view.spans).flat_map(|(chunk, span)| {
-            (span.first..span.first + span.blocks).map(|block| chunk.version(block as usize))
+            let blocks = (span.first..span.first + span.blocks).zip(chunk.keys_from(span.first as usize));
+            blocks.map(|(block, key)| each(key, chunk.version(block as usize)))
         });
         blocks.collect()
     }
 
     /// Keeps `value` for as long as a pin that was made since this task last waited. Copies of its view do not.
     pub(crate) fn tie(&self, pin: PinId, value: impl Any) {
-        self.grants.borrow_mut().pins.get_mut(&pin).expect("it was just pinned").tied = Some(Rc::new(value));
+        self.grants.borrow_mut().pins.get_mut(&pin).expect("it was just pinned").tied.push(Rc::new(value));
     }
 
-    /// What was given to [`Self::tie`].
+    /// What was given to [`Self::tie`] with this type.
     pub(crate) fn tied<T: Any>(&self, pin: PinId) -> Option<Rc<T>> {
-        self.grants.borrow().pins.get(&pin)?.tied.clone()?.downcast().ok()
+        self.grants.borrow().pins.get(&pin)?.tied.iter().find_map(|it| it.clone().downcast().ok())
     }
 
     pub(crate) fn viewer(&self) -> Viewer {

@@ -1,6 +1,6 @@
 //! Holds the views of an engine's ranks to its [`Bindings`]: it searches for the bound versions, and cuts off others.
 //!
-//! A handle's views need none of this, since all ranks have one handle and change its list only together.
+//! What it cuts off is missed, and not shed: nothing is overloaded, and the ranks should store those blocks anew.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::hash::{BuildHasher, Hash};
@@ -68,11 +68,10 @@ impl Agreement {
         question.open.start = query.keys.len().min(query.known as usize);
         let find = async |search: Search| serve(search.into()).await.map(into_view);
         let mut view = question.find_bound(engine, &search, find).await?;
-        let was_shed = view.shed;
         let held = question.answer(engine, &mut view, query.known as usize);
-        if matches!(search, Search::Stale(..)) && !was_shed {
+        if matches!(search, Search::Stale(..)) && !view.shed {
             // The turn goes on by keys, and so asks for the rest again.
-            (view.shed, question.open) = (false, 0..0);
+            question.open = 0..0;
         }
         Ok(claim(engine, view, held, question))
     }
@@ -96,15 +95,27 @@ impl Agreement {
         engine: &Engine,
         part: Part,
         session: &SessionId,
-        found: Response,
-    ) -> Response {
-        let mut view = into_view(found);
-        let listed = len(&view) + view.missed as usize;
-        let mut question = self.ask(part, of_positions(session, part, 0..listed));
+        found: Result<Response>,
+    ) -> Result<Response> {
+        let view = found.map(into_view);
+        let mut question = self.ask_read(part, session, view.as_ref().map_or(0, len));
+        let mut view = view?;
+        let held = question.answer(engine, &mut view, 0);
+        Ok(claim(engine, view, held, question))
+    }
+
+    /// Every read counts for every position, also if it has failed or the session is shorter.
+    ///
+    /// The last subject is no position. It is never given, and has the count with which a further position begins.
+    fn ask_read(self: &Rc<Self>, part: Part, session: &SessionId, found: usize) -> Question {
+        let (mut bindings, all) = (self.bindings(), hash((session, part.group())));
+        let positions = of_positions(session, part, 0..usize::MAX).enumerate();
+        let positions = positions.take_while(|&(position, it)| position < found || bindings.has(it));
+        let mut question = self.ask(part, positions.map(|(_, it)| it).chain([all]).collect());
+        question.subjects[..found].iter().for_each(|it| bindings.follow(question.readers, *it, all));
         // A session has only one list.
         question.is_gone = true;
-        let held = question.answer(engine, &mut view, 0);
-        claim(engine, view, held, question)
+        question
     }
 
     /// Call it once all ranks have come for a write.
@@ -115,7 +126,7 @@ impl Agreement {
                 (
                     &append.session.namespace,
                     &append.new.blocks,
-                    of_positions(&append.session, part, positions),
+                    of_positions(&append.session, part, positions).collect(),
                 )
             }
             Request::Keys(KeyRequest::Put(put)) => (&put.namespace, &put.new.blocks, Rc::default()),
@@ -170,7 +181,7 @@ impl Question {
         let found = engine.versions_in(&first);
         let Some(mut versions) = self.bound_instead(&found, first.arriving > 0) else { return Ok(first) };
         engine.release(first.pin);
-        let mut exact = find(search.clone().exactly(versions.clone())).await?;
+        let exact = find(search.clone().exactly(versions.clone())).await?;
         let end = len(&exact);
         if exact.shed || end >= if first.arriving > 0 { versions.len() } else { found.len() } {
             return Ok(exact);
@@ -181,7 +192,6 @@ impl Question {
                 && !self.agreement.bindings().is_loose(self.readers, self.subjects[place])
         };
         if is_firm(end) {
-            exact.shed = !matches!(search, Search::Stale(..));
             return Ok(exact);
         }
         let last_firm = (0..end).rfind(|&place| found.get(place) != Some(&versions[place]) && is_firm(place));
@@ -248,16 +258,16 @@ fn of_keys<'a>(
         .collect()
 }
 
-fn of_positions(session: &SessionId, part: Part, positions: Range<usize>) -> Rc<[Subject]> {
+fn of_positions(session: &SessionId, part: Part, positions: Range<usize>) -> impl Iterator<Item = Subject> {
     let scope = hash((session, part.group()));
-    positions.map(|position| hash((scope, position))).collect()
+    positions.map(move |position| hash((scope, position)))
 }
 
-fn hash(value: impl Hash) -> u64 {
+pub(super) fn hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
 
-fn into_view(response: Response) -> View {
+pub(super) fn into_view(response: Response) -> View {
     let Response::View(view) = response else { unreachable!("a resolve is answered by a view") };
     view
 }
@@ -267,9 +277,8 @@ fn len(view: &View) -> usize {
 }
 
 /// Misses all but the first `len` blocks.
-fn cut(view: &mut View, mut len: u32) {
+pub(super) fn cut(view: &mut View, mut len: u32) {
     view.missed += std::mem::take(&mut view.arriving);
-    view.shed = true;
     view.spans.retain_mut(|span| {
         let kept = span.blocks.min(len);
         view.missed += span.blocks - kept;

@@ -5,23 +5,26 @@
 
 mod agreement;
 mod bindings;
+mod contexts;
 mod fallbacks;
 mod namesakes;
 mod opens;
 mod rosters;
+mod rounds;
 mod searches;
 mod writes;
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::Result;
 use tensorkeel_core::engine::{
-    Destination, JointRequest, KeyRequest, Part, Request, Response, SessionRequest,
+    Destination, InTurn, JointRequest, KeyRequest, Part, Request, Response, Search, SessionRequest,
 };
+use tensorkeel_core::{Result, SessionId};
 use tokio::time::Instant;
 
 use self::agreement::Agreement;
+use self::contexts::{Contexts, Place};
 use self::fallbacks::Fallbacks;
 use self::namesakes::Namesakes;
 use self::opens::Opens;
@@ -37,6 +40,7 @@ const MAX_LAG: Duration = Duration::from_secs(15);
 
 pub(crate) struct Ranks {
     agreement: Rc<Agreement>,
+    contexts: Contexts,
     fallbacks: Rc<Fallbacks>,
     namesakes: Rc<Namesakes>,
     opens: Rc<Opens>,
@@ -53,6 +57,7 @@ impl Ranks {
         let namesakes = Rc::<Namesakes>::default();
         Self {
             writes: Writes::new(opens.clone(), rosters.clone(), namesakes.clone(), fallbacks.clone()),
+            contexts: Contexts::new(),
             fallbacks,
             namesakes,
             opens,
@@ -83,15 +88,32 @@ impl Ranks {
                     let subject = Destination::Session(session.clone());
                     self.fallbacks.watch(subject, session.slot(), part, serve(request, deadline)).await
                 };
-                self.opens.open(part, opening, deadline, open).await
+                self.contexts.open(&session, part, self.opens.open(part, opening, deadline, open)).await
             }
-            JointRequest::Search(search) => self.searches.search(engine, part, search, deadline, serve).await,
+            JointRequest::Search(mut search) => {
+                let place = take_place(&mut search);
+                let found = self.searches.search(engine, part, search, deadline, serve).await?;
+                Ok(match place {
+                    Some(place) => self.contexts.answer(engine, part, place, found),
+                    None => found,
+                })
+            }
+            JointRequest::List(listing) => {
+                let (session, epoch) = (listing.session.clone(), Some(listing.handle.epoch));
+                let place = Place { session, epoch, is_by_keys: false, from: 0, known: 0 };
+                Ok(self.contexts.answer(engine, part, place, serve(listing.into(), deadline).await?))
+            }
+            JointRequest::NextListed(session, pin) => {
+                let batch = serve(Request::Session(SessionRequest::Next(session, pin)), deadline);
+                self.contexts.next(engine, pin, batch).await
+            }
             JointRequest::Next(_, pin) => {
-                Agreement::next(engine, pin, serve(Request::Keys(KeyRequest::Next(pin)), deadline)).await
+                let batch = serve(Request::Keys(KeyRequest::Next(pin)), deadline);
+                self.contexts.next(engine, pin, Agreement::next(engine, pin, batch)).await
             }
             JointRequest::Read(session, limit) => {
                 let read = Request::Session(SessionRequest::Read(session.clone(), limit));
-                Ok(self.agreement.read(engine, part, &session, serve(read, deadline).await?))
+                self.agreement.read(engine, part, &session, serve(read, deadline).await)
             }
             JointRequest::GivesUp(subject, slot) => {
                 let gives_up = self.fallbacks.gives_up(subject, slot, part);
@@ -100,10 +122,24 @@ impl Ranks {
             JointRequest::Write(write) => {
                 let store = async |request, deadline| {
                     self.agreement.note_write(part, &request);
-                    serve(request, deadline).await
+                    self.contexts.write(part, request, async |request| serve(request, deadline).await).await
                 };
                 self.writes.write(engine, part, write, deadline, store).await
             }
         }
     }
+}
+
+/// Where the answer to `search` belongs, if that is a turn's and leaves the choice of versions to the node.
+fn take_place(search: &mut Search) -> Option<Place> {
+    let InTurn { session, epoch, from } = search.take_turn()?;
+    let query = search.query();
+    let session = SessionId { name: session, namespace: query.namespace.clone() };
+    (query.versions.is_none() && !matches!(search, Search::PrefixLen(_))).then_some(Place {
+        session,
+        epoch,
+        is_by_keys: true,
+        from,
+        known: query.known,
+    })
 }

@@ -29,6 +29,7 @@ mod overview;
 mod packing;
 mod parity;
 mod rank_outcomes;
+mod rank_versions;
 mod ranks;
 mod recovered;
 mod retention;

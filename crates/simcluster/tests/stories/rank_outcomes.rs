@@ -13,7 +13,7 @@ use crate::ranks::{
     SIZES, TIMEOUT, all_stored, append, connect_as, contents, engine, expect, keys, open, parts,
 };
 
-async fn named(name: &str, host: usize) -> Result<Vec<Cache>> {
+pub(crate) async fn named(name: &str, host: usize) -> Result<Vec<Cache>> {
     try_join_all((0..4).map(|rank| connect_as(name, host, rank))).await
 }
 
@@ -105,7 +105,7 @@ async fn found_by(cache: &Cache) -> Result<Option<usize>> {
     Ok(cache.resolve(keys(0..8)).await?.get(0).map(|block| block.data().len()))
 }
 
-async fn store(engine: &[Cache], name: &str, blocks: u64, len: usize) -> Result<()> {
+pub(crate) async fn store(engine: &[Cache], name: &str, blocks: u64, len: usize) -> Result<()> {
     all_stored(append(&open(engine, name).await?, 0..blocks, len).await)
 }
 

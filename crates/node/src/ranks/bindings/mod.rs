@@ -21,7 +21,7 @@ use super::MAX_LAG;
 /// Beyond so many keys, which take about 140 MB, further ones are missed. Half may be keys that nobody has found.
 const MAX_BINDINGS: usize = 900_000;
 /// One more, since times are rounded down.
-const LAG: Second = MAX_LAG.as_secs() as Second + 1;
+pub(super) const LAG: Second = MAX_LAG.as_secs() as Second + 1;
 
 /// Stands for an engine, a namespace and a key.
 pub(super) type Subject = u64;
@@ -124,6 +124,22 @@ impl Bindings {
             binding.saved.iter_mut().for_each(|saved| saved.missed |= readers.bits);
             binding.count(readers, now);
         }
+    }
+
+    /// Has `subject` count on from the searches for `model`, if it is new.
+    pub(super) fn follow(&mut self, readers: Readers, subject: Subject, model: Subject) {
+        if self.has(subject) {
+            return;
+        }
+        let Some((debts, asked)) = self.get(model).map(|it| (it.debts.clone(), it.asked)) else { return };
+        if let Some(binding) = self.get_or_add(readers, subject, MAX_BINDINGS) {
+            (binding.debts, binding.asked) = (debts, asked);
+        }
+    }
+
+    /// Whether it counts the searches for `subject`.
+    pub(super) fn has(&self, subject: Subject) -> bool {
+        self.all.contains_key(&subject)
     }
 
     /// Ends one [`Self::give`].
