@@ -36,6 +36,21 @@ for _ in sys.stdin:
     except tk.Unavailable as error:
         print(error, flush=True)
 """
+WORKER_OF_A_POOL = """
+import sys, tensorkeel as tk
+socket, namespace, keeps_cache = sys.argv[1:]
+client = tk.connect(socket)
+for line in sys.stdin:
+    cache = client.cache(namespace, rank=int(line), ranks=2, engine="same")
+    try:
+        outcome = len(cache.put([b"key"], [b"part"], timeout=60))
+    except tk.Unavailable as error:
+        outcome = error
+    if keeps_cache == "False":
+        del cache
+    client.status()
+    print(outcome, flush=True)
+"""
 
 
 def engine(cluster: tk.LocalCluster, host: int, namespace: str, ranks: int = RANKS) -> list[tk.Cache]:
@@ -222,6 +237,22 @@ def test_two_engines_of_one_name_store_nothing_together(
         for _, answer in pipes[:2]:
             assert "under one name" in answer.readline()
     assert engine(shared_cluster, 0, namespace, 2)[0].prefix_len([b"key"]) == 0
+
+
+@pytest.mark.parametrize("keeps_cache", [False, True])
+def test_an_engine_whose_processes_exchange_ranks_is_not_taken_for_two(
+    shared_cluster: tk.LocalCluster, namespace: str, keeps_cache: bool
+) -> None:
+    arguments = str(shared_cluster.socket(0)), namespace, str(keeps_cache)
+    with ExitStack() as stack:
+        command = [sys.executable, "-c", WORKER_OF_A_POOL, *arguments]
+        pool = [
+            stack.enter_context(subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True)) for _ in "ab"
+        ]
+        for ranks in "01", "10", "01", "01", "10":
+            for worker, rank in zip(pool, ranks, strict=True):
+                print(rank, file=worker.stdin, flush=True)
+            assert [worker.stdout and worker.stdout.readline() for worker in pool] == ["1\n"] * 2
 
 
 @pytest.mark.parametrize(("rank", "ranks"), [(1, 1), (8, 8), (0, 0), (-1, 2), (0, 65), (0, 1 << 40)])

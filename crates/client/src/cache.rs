@@ -12,6 +12,7 @@ use tensorkeel_core::engine::{
 use tensorkeel_core::{Error, KeyHash, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
+use crate::enlistment::Enlistment;
 use crate::{Blocks, Client, Session};
 
 /// The caches of one model, weight version, dtype and layout.
@@ -63,10 +64,11 @@ impl Cache {
             name => EngineId::Named(KeyHash::of(name.as_bytes()).to_bits()),
         };
         let part = Part::new(rank, ranks)?.of_engine(engine).in_process(process);
-        if part != Part::WHOLE && !part.is_named() || part.process().is_some() {
-            self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
-        }
-        Ok(self.with_part(part))
+        let client = self.client.with_part(part);
+        Ok(Self::new(
+            client.with_enlistment(Enlistment::new(&client, &self.namespace)),
+            self.namespace.clone(),
+        ))
     }
 
     // This shares blocks between tensor-parallel sizes. Off because it gives wrong bytes for most layouts. Use it if

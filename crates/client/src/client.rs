@@ -13,6 +13,7 @@ use tensorkeel_core::{Error, Name, Namespace, Result};
 
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
+use crate::enlistment::Enlistment;
 use crate::handshake::Paging;
 use crate::{Blocks, Cache};
 
@@ -31,6 +32,7 @@ pub struct Client {
     call: Option<Deadline>,
     pub(crate) fetch_limit: Option<FetchLimit>,
     pub(crate) part: Part,
+    _enlistment: Option<Arc<Enlistment>>,
     /// So many of the last blocks of each append are state.
     pub(crate) state: u32,
     /// Whether it hashes what it is given.
@@ -77,6 +79,7 @@ impl Client {
             call: None,
             fetch_limit: None,
             part: Part::WHOLE,
+            _enlistment: None,
             state: 0,
             verifies: true,
         })
@@ -111,6 +114,10 @@ impl Client {
 
     pub(crate) fn with_part(&self, part: Part) -> Self {
         Self { part, ..self.clone() }
+    }
+
+    pub(crate) fn with_enlistment(&self, enlistment: Option<Enlistment>) -> Self {
+        Self { _enlistment: enlistment.map(Arc::new), ..self.clone() }
     }
 
     pub(crate) fn with_state(&self, state: u32) -> Self {

@@ -24,6 +24,7 @@ mod claims;
 mod client;
 mod connection;
 mod deadline;
+mod enlistment;
 mod handshake;
 mod inspect;
 mod keys;

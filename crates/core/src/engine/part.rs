@@ -67,6 +67,8 @@ pub enum JointRequest {
     List(Listing),
     /// As [`SessionRequest::Next`].
     NextListed(SessionId, PinId),
+    /// Says that the cache which has sent an `Enlist` is gone.
+    Resign(Namespace),
 }
 
 /// As [`SessionRequest::Resolve`], or as [`SessionRequest::Stream`].
@@ -378,7 +380,7 @@ impl JointRequest {
             Self::Open(opening) => opening.session().namespace,
             Self::Write(write) => write.destination().namespace().clone(),
             Self::Search(search) => search.query().namespace.clone(),
-            Self::Enlist(namespace) | Self::Next(namespace, _) => namespace.clone(),
+            Self::Enlist(namespace) | Self::Resign(namespace) | Self::Next(namespace, _) => namespace.clone(),
             Self::GivesUp(destination, _) => destination.namespace().clone(),
             Self::Read(session, _) | Self::List(Listing { session, .. }) | Self::NextListed(session, _) => {
                 session.namespace.clone()

@@ -26,7 +26,7 @@ use tokio::time::Instant;
 use self::agreement::Agreement;
 use self::contexts::{Contexts, Place};
 use self::fallbacks::Fallbacks;
-use self::namesakes::Namesakes;
+use self::namesakes::{Namesakes, Sign};
 use self::opens::Opens;
 use self::rosters::Rosters;
 use self::searches::Searches;
@@ -78,9 +78,14 @@ impl Ranks {
     ) -> Result<Response> {
         let namespace = request.namespace();
         self.rosters.enlist(&namespace, part, engine.presence())?;
-        self.namesakes.enlist(namespace, part, engine.presence());
+        let sign = match request {
+            JointRequest::Enlist(_) => Sign::NewCache,
+            JointRequest::Resign(_) => Sign::DroppedCache,
+            _ => Sign::Call,
+        };
+        self.namesakes.note(namespace, part, engine.presence(), sign);
         match request {
-            JointRequest::Enlist(_) => Ok(Response::Done),
+            JointRequest::Enlist(_) | JointRequest::Resign(_) => Ok(Response::Done),
             JointRequest::Open(opening) => {
                 let session = opening.session();
                 let open = async |request| {
