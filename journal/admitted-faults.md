@@ -30,18 +30,18 @@ Each is described as it was then, and some rows overlap.
 | bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | open | `bad-sector-counts-as-present` |
 | drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | not yet tried | For a session that was never opened, one try left nothing 5 s after the drop. An `Unconfirmed` free is not tried |
 | cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
-| new-fork-erased-while-shard-down | A new fork loses its inherited blocks on the drives if its parent is freed and its own shard stays down for over 30 s | not yet tried |  |
-| snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | not yet tried |  |
-| many-forks-never-migrate | A prompt with over 256 forks on one host never moves, so a shortage there can evict those sessions while other hosts are empty | not yet tried |  |
+| new-fork-erased-while-shard-down | A new fork loses its inherited blocks on the drives if its parent is freed and its own shard stays down for over 30 s | open | `new-fork-erased-while-shard-down` |
+| snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | open | `snapshots-freed-in-crowded-shard` |
+| many-forks-never-migrate | A prompt with over 256 forks on one host never moves, so a shortage there can evict those sessions while other hosts are empty | open | `many-forks-never-migrate` |
 | long-view-loses-appended-block | On a full host, a turn that keeps its view for over 4 s after its append can have that block evicted while peers are empty | no bug | By reading: 0.1.0's docs/policies.md bounds this wait by 4 s, and today's by 5 s. Moving instead of evicting is a best effort that "waits only a few seconds" |
 | eviction-trusts-stale-disk-answer | Memory evicts a chunk as being on disk by an answer that is up to 250 ms old for a move and 5 s for a turn, so the only copy goes if the drives have evicted it meanwhile, although a move is promised to evict none | not yet tried |  |
 | unwritten-twin-reference-goes-stale | A reference keeps the stripe that it was first told, so a chunk whose record later lists it without one may count as on disk and be evicted by a move (by reading) | not yet tried |  |
 | spare-only-chunk-is-never-written | If a home dies before writing a chunk and only a spare copy has it, nobody writes it until the session is opened, so a later clean stop of the cluster misses it | no bug | By reading: an append is acknowledged before it is on disk. The semantics of 0.1.0 except this very case from a clean stop ("its host was killed first and no later home had it in memory"), and today's whatever would not have been on disk anyway |
-| refused-call-still-evicts | The forecast of holes covers only a call's largest blocks, so a load of weights or a call with smaller blocks among scattered views may evict idle sessions and still get `Full` (by reading) | not yet tried |  |
+| refused-call-still-evicts | The forecast of holes covers only a call's largest blocks, so a load of weights or a call with smaller blocks among scattered views may evict idle sessions and still get `Full` (by reading) | open | `refused-call-still-evicts`. A load of weights is not tried |
 | snug-memory-misses-when-starved | Short of processor time, nearly full hosts evict sessions that could have moved | open | `snug-memory-misses-when-starved` |
 | repair-without-etcd-doubles-fragments | While etcd is down, nodes that see two losses in different orders may give one stand-in two fragments of a chunk, so the chunk outlasts fewer losses than its parity suggests | not yet tried |  |
 | repair-evicts-idle-sessions | If no host has room, or room within the quota, a repair evicts the idlest sessions from the drives | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
-| small-drives-evict-beside-room | With no more hosts than fragments, or a few large hosts among many small ones, the small drives evict while others have room | not yet tried |  |
+| small-drives-evict-beside-room | With no more hosts than fragments, or a few large hosts among many small ones, the small drives evict while others have room | open | `small-drives-evict-beside-room` |
 | crash-forgets-order-of-reads | A node that crashes or drops its copy before its round of 30 s reports none of its reads, so full drives may evict a prompt that is in use before idle sessions | not yet tried |  |
 | put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | open | `put-for-reused-name-is-freed` |
 | repair-may-miss-a-chunk | A chunk once stayed unrepaired after a host was lost during a partition; that code is gone, but the cause was never traced | not yet tried |  |
@@ -72,12 +72,12 @@ Each is described as it was then, and some rows overlap.
 | slow-drive-is-missed | Blocks that are only on a slow drive are missed if one fragment takes over 2 s or the read over 10 s, whatever the caller's timeout | open | `slow-drive-is-missed` |
 | sigterm-misses-by-keys | Short of processor time, a search by keys during a SIGTERM misses blocks that exist; two likely causes are fixed, and neither is proved | open | `snug-drives-miss-after-a-drain` |
 | deposed-host-gets-no-relay | If packets between a host and most others are dropped, it loses its shards, and readers then give up on it before a relay is sought (7 of 30 reads missed) although a third host reaches both | not yet tried |  |
-| overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | not yet tried |  |
+| overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | open | `overlapped-put-is-missed-at-first` |
 | resolve-loses-moving-session | A resolve misses a session that moves more than three times during it, and by keys after one move if many hosts are indexed at that key | not yet tried |  |
 | slow-handover-makes-turns-fall-back | One call to etcd that takes most of a second during a planned handover makes turns fall back; three simulated runs with that verdict were not traced | not yet tried |  |
 | two-host-stop-outruns-copies | On two hosts, a SIGTERM before the other is ready waits only 20 s for the copies that it owes, and the rest is missed while it is away | no bug | By reading: 0.1.0's docs/policies.md gives the 20 s. Then and today, a stop without a miss is promised only if the others answer and the handover takes under 25 s |
 | turn-misses-other-sessions | A turn whose session has some of its keys misses up to a fifth of its prompt although another session has those blocks | open | `turn-misses-other-sessions` |
-| forks-of-cut-parent-miss-a-chunk | If a parent is freed or truncated and its forks are on over four hosts, a search that ends within what they inherited can miss up to 63 blocks | not yet tried |  |
+| forks-of-cut-parent-miss-a-chunk | If a parent is freed or truncated and its forks are on over four hosts, a search that ends within what they inherited can miss up to 63 blocks | open | `forks-of-cut-parent-miss-a-chunk` |
 | same-keys-on-disk-hide-a-version | A search by `versions` may miss where over three sessions on disk have the same keys with other bytes, and any search may while their manifests take over 0.2 s | open | `same-keys-on-disk-hide-a-version`. Slow manifests were not tried |
 | search-short-for-five-seconds | Where a session's first keys were also put, `prefix_len` and `resolve` may be short for five seconds after a lookup in vain | no bug | By reading: the semantics give these five seconds, in 0.1.0 and today. The result is a miss |
 | overload-by-keys-misses-untraced | At twice the load by keys, 18% of the blocks were missed with no turn shed, and the cause was not traced | not yet tried |  |
@@ -85,7 +85,7 @@ Each is described as it was then, and some rows overlap.
 | refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | not yet tried |  |
 | one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
-| backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | not yet tried |  |
+| backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | open | `backup-false-alarm-without-locks` |
 | doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | open | `doctor-misses-foreign-lock` |
 | spent-latest-is-never-returned | A model in which an engine published a version called `latest` before the fix can never have that alias | no bug | By reading: 0.1.0 already refuses a version called `latest`, so no release can spend the name. A name that an earlier build spent keeps its contents for ever, as promised |
 | picker-undoes-a-move | If a session's name exists in two namespaces, a restart of the picker or a move of the unused session sends turns to the wrong host | open | `picker-undoes-a-move` |
@@ -102,7 +102,7 @@ Each is described as it was then, and some rows overlap.
 | shed-after-the-fault-has-ended | Six searches were marked `shed` up to 4 s after a cut or pause had ended, and one missed a put; not traced | not yet tried |  |
 | unsaved-turns-while-a-shard-is-down | A fallen-back turn whose put begins in a shard that is down stores nothing, nor do its next turns, so one session missed the same 4,500 blocks in four turns | no bug | By reading: 0.1.0's semantics say that the next turn then misses those blocks, and today's that they are counted in `unsaved`. Nothing was acknowledged |
 | drain-does-not-end | On 25 separate machines none of three drains had ended after a minute; full drives are the probable cause, but the logs were not kept and that run was not repeated | not yet tried |  |
-| marks-erase-a-live-fragment | Holders erase a listed chunk if it changes shards during two censuses with both claims lost, or if its only lister is a new fork whose shard is down for over 30 s; the documents name only the second | not yet tried |  |
+| marks-erase-a-live-fragment | Holders erase a listed chunk if it changes shards during two censuses with both claims lost, or if its only lister is a new fork whose shard is down for over 30 s; the documents name only the second | open | `new-fork-erased-while-shard-down` shows the second way. The first is not tried |
 | old-chains-outlast-a-free | Chains stored by 765fa00e have no session name to ask about, so after an upgrade a fault can still keep them beyond their session's free (inferred) | not yet tried |  |
 | calls-queue-11-s-while-shedding | In overload, calls by keys took 11 s, probably in the engine's socket, where docs/overload.md says that none queues for over a second | not yet tried |  |
 | fresh-put-unknown-during-a-handover | On starved nodes a put that has returned is not found from a third host while shards change hands; the test that failed now asks again for up to 30 s | not yet tried | [Fixed](bugs/slow-handover-makes-keys-unknown.md) for handovers of up to 3 s. Longer ones are not tried |
@@ -142,11 +142,11 @@ Each is described as it was then, and some rows overlap.
 | etcd-rollback-is-assumed-away | Then: Assumed only that etcd and the disks "are not all rolled back to an earlier moment together". Since: Assumes that "etcd keeps what it has acknowledged". A rollback is refused only once a witness asks, and its disk must not be *lost* with etcd | open | `etcd-rollback-without-witness` |
 | rollback-witness-expires | Then: No limit in the promise. Since: "A note counts for at least two hours and 1,024 starts of nodes" | not yet tried |  |
 | cut-blocks-need-room | Then: Freed and truncated blocks are discarded "beginning within two minutes"; the exception was a known issue. Since: Cut blocks "take up to a minute more, and need room to copy the rest, in memory and with its parity on the drives" | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
-| new-fork-may-lose-its-blocks | Then: If a holder erases a fork's fragments, "the others then make them again within seconds" (disks.md). Since: A new fork may lose them "if its parent is freed and its shard stays down for over 30 s" | not yet tried |  |
+| new-fork-may-lose-its-blocks | Then: If a holder erases a fork's fragments, "the others then make them again within seconds" (disks.md). Since: A new fork may lose them "if its parent is freed and its shard stays down for over 30 s" | open | `new-fork-erased-while-shard-down` |
 | silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | open | `expiry-loses-sessions` |
 | silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | not yet tried |  |
 | no-rolling-upgrade | Then: "A release works with the one before it and the one after it". Since: That sentence stays, and then: "Protocol version 10 works with no earlier one", and "Going back loses cached sessions" | no bug | The price of fixes that changed messages: one stop of the cluster, in the changelog. What was stored opens whole |
-| third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | not yet tried |  |
+| third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | open | `snapshots-freed-in-crowded-shard` |
 | append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | not yet tried |  |
 | lifetime-ends-while-in-use | Then: Freed "once its home has not used it for that long". Since: "Uses on a home that is cut off do not count", and it can end a minute or more late | open | `lifetime-frees-session-in-use` |
 | quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | no bug | By reading: 0.1.0's docs/disks.md already has a drain use only room "within quotas", unless it is given `--evict`. The drain fails and loses nothing |
@@ -156,7 +156,7 @@ Each is described as it was then, and some rows overlap.
 | any-turn-can-be-shed | Then: Only a caller's fetch limit marked a resolve `shed`. Since: In overload, opens, appends and puts give `Shed`, and a resolve's rest may be "unknown" | no bug | The price of the fix for turns that failed in overload. Nothing is written, and the error says so |
 | handle-may-refuse-to-resolve | Then: A superseded handle "gives its own blocks or a miss". Since: It may also resolve to `Moved` | no bug | The price of a fix: the error replaces a wrong count |
 | replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`. Ranks' turns [now truncate first too](bugs/replace-is-full-for-ever.md) |
-| repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | not yet tried |  |
+| repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | open | `ranks-repeat-lacks-room` |
 | chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried |  |
 | crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | no bug | By reading: 0.1.0 allowed any miss by keys once a parent was freed, and today's exception is narrower. A truncated parent is the row forks-of-cut-parent-miss-a-chunk |
 | small-ulimit-is-denied | Then: No such limit. Since: A `ulimit -f` below the node's memory gives `Denied` for writes of over 64 KiB | no bug | The price of [the fix for stray writes](bugs/stray-write-changes-another-engines-block.md) |

@@ -10,7 +10,7 @@ Exits 1 if c is ever missed, 0 if it never is, and 2 if the control misses it.
 # Needs: nothing
 
 import tensorkeel as tk
-from scene import BINARY, NoScene, exit_with
+from scene import BINARY, IS_CONTROL, NoScene, exit_with
 
 
 def misses(clients, looks_first):
@@ -28,9 +28,9 @@ def misses(clients, looks_first):
 def main():
     with tk.LocalCluster(3, "16MiB", metadata_members=1, binary=BINARY) as cluster:
         clients = [cluster.connect(host) for host in range(3)]
-        if misses(clients, False):
+        if not IS_CONTROL and misses(clients, False):
             raise NoScene("the control missed too")
-        count = misses(clients, True)
+        count = misses(clients, not IS_CONTROL)
     print(f"c was missed {count} times in 10")
     return int(count > 0)
 
