@@ -23,10 +23,10 @@ Each is described as it was then, and some rows overlap.
 | local-hit-serves-rot | A block that rots in memory is served to local engines unless they pass `verify`, until the scrubber finds it within hours, although we promise a matching checksum for every resolve | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
 | engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | Hits are now checked. A change under a view is `engine-can-rewrite-others-blocks` |
 | refused-peer-seems-dead | A host whose connections a firewall resets, and which the few hosts that are asked to relay cannot reach, seems dead, which costs misses or a takeover | open | `refused-peer-seems-dead` |
-| full-drives-keep-stripes-wide | With one of four hosts out and drives over half full, which is their steady state, losing another host loses cached sessions | open | `full-drives-keep-stripes-wide` |
-| failed-drive-without-room | If a drive fails and nothing has room for its fragments, losing a host then loses cached sessions (43 of 66) | open | `failed-drive-without-room` |
+| full-drives-keep-stripes-wide | With one of four hosts out and drives over half full, which is their steady state, losing another host loses cached sessions | open | [Full drives now narrow too](bugs/stripes-stay-wide.md). The rest is `full-drives-keep-stripes-wide` |
+| failed-drive-without-room | If a drive fails and nothing has room for its fragments, losing a host then loses cached sessions (43 of 66) | fixed | [The group narrows](bugs/one-of-two-drives-fails.md) |
 | nearly-full-restart-misses | With memory four fifths full, a drain or a rolling restart evicts only copies, and each loss keeps the host evicting without a wait for 10 s more | open | `nearly-full-restart-misses` |
-| two-losses-miss-despite-parity | When two hosts are wiped at once, blocks are missed although the drives have enough parity | open | `two-wipes-leave-chunks-unrepaired` shows its probable cause, not the misses |
+| two-losses-miss-despite-parity | When two hosts are wiped at once, blocks are missed although the drives have enough parity | open | [Its probable cause is fixed](bugs/two-wipes-leave-chunks-unrepaired.md). `losses` was not run again |
 | bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | open | `bad-sector-counts-as-present` |
 | drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | not yet tried | For a session that was never opened, one try left nothing 5 s after the drop. An `Unconfirmed` free is not tried |
 | cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
@@ -69,7 +69,7 @@ Each is described as it was then, and some rows overlap.
 | lost-sessions-stay-listed | Records of which nothing is left stay in the directory while any of their holders is away, and until their age has doubled if the owner fails just after a hint | not yet tried |  |
 | shared-shard-stored-twice | Shared weight files that an earlier release doubled stay doubled, and under a limit that `statvfs` does not show each try of a repair writes its part again | not yet tried |  |
 | soak-with-disks-grows | No soak with disks has passed: etcd gains keys up to a bound, and on 64 hosts memory and descriptors grew for reasons that were not traced | open | `soak-with-disks-grows` |
-| slow-drive-is-missed | Blocks that are only on a slow drive are missed if one fragment takes over 2 s or the read over 10 s, whatever the caller's timeout | open | `slow-drive-is-missed` |
+| slow-drive-is-missed | Blocks that are only on a slow drive are missed if the read takes over 10 s, whatever the caller's timeout | open | `slow-drive-is-missed` |
 | sigterm-misses-by-keys | Short of processor time, a search by keys during a SIGTERM misses blocks that exist; two likely causes are fixed, and neither is proved | open | `snug-drives-miss-after-a-drain` |
 | deposed-host-gets-no-relay | If packets between a host and most others are dropped, it loses its shards, and readers then give up on it before a relay is sought (7 of 30 reads missed) although a third host reaches both | not yet tried |  |
 | overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | open | `overlapped-put-is-missed-at-first` |
@@ -95,7 +95,7 @@ Each is described as it was then, and some rows overlap.
 
 | fault | what was admitted | state | test, fix or reason |
 |---|---|---|---|
-| repair-falls-behind-losses | With 6+2 and two of twelve hosts wiped every 30 s, 0.14% to 0.94% of blocks were missed (3.65% by keys), often whole sessions; slow repair is only the likely cause, and `losses` was not run after the last change | open | `two-wipes-leave-chunks-unrepaired` shows its probable cause, not the misses |
+| repair-falls-behind-losses | With 6+2 and two of twelve hosts wiped every 30 s, 0.14% to 0.94% of blocks were missed (3.65% by keys), often whole sessions; slow repair is only the likely cause, and `losses` was not run after the last change | open | [Its probable cause is fixed](bugs/two-wipes-leave-chunks-unrepaired.md). `losses` was not run again |
 | fork-lost-after-parents-free | A parent's free takes its unwritten blocks out of the write queue, so its fork loses them if the host dies soon after; the audit was changed to excuse that (4% of seeds, 7bf90cda), and one later loss in 110 seeds is unexplained | no bug | In two tries a parent with 24 MiB unwritten was forked, on its own host and on another, and freed. All of the fork was on the drives within seconds. No page has promised a block that is not yet written. The one simulated loss was not traced |
 | campaign-seeds-still-fail | About one seed in a hundred of the whole-node campaigns still fails, for no stated cause, so CI runs none, and no campaign of an hour has been run | not yet tried |  |
 | sigterm-overruns-25-s | On starved processors two SIGTERMs took 28 and 29 s, where docs/policies.md says 25 s at most; not traced, and 37f2b92f changes only paced drains | not yet tried |  |

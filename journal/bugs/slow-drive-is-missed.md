@@ -40,8 +40,10 @@ So only a pull that is on course to end within about 10 s is waited for. These a
 | ten at once | misses after 2.7 s, and after 5.2 s in another scene |
 | ten, half a second apart | ten misses within 3.2 s |
 
-**Tests.** `stories/slow_drives.rs`. The old script passes. It now appends its blocks as one chunk, and so shows what is left.
+**Narrowed again.** A fragment that took over 2 s still looked like a hung drive, since a holder sends only whole ones. It now reports the bytes that it has read, and those earn time too.
 
-**Left.** A holder sends a fragment only once it has read and checked all of it. So one that takes over 2 s still looks like a hung drive. Reports of progress from inside a read would tell them apart, and were not built.
+**Tests.** `stories/slow_drives.rs`. The script passes with four blocks. It now has sixteen, and so shows what is left.
+
+**Left.** A read that needs over about 10 s is missed, whatever the caller's timeout.
 
 **Cost.** Without a fetch limit, a miss on such a drive may take up to 8 s longer.

@@ -156,6 +156,14 @@ impl Device {
         self.health.lock().is_out(Instant::now())
     }
 
+    pub(crate) fn is_unwritable(&self) -> bool {
+        self.health.lock().is_unwritable(Instant::now())
+    }
+
+    pub(crate) fn has_failed_a_write(&self) -> bool {
+        self.health.lock().has_failed_a_write()
+    }
+
     pub(crate) fn needs_probe(&self) -> bool {
         self.health.lock().needs_probe(Instant::now())
     }
@@ -184,11 +192,23 @@ impl Device {
         TurnRead { device: self, number, _hold: self.shaper.hold_for_turn() }
     }
 
-    pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], urgency: Urgency) -> io::Result<()> {
+    pub(crate) fn read(&self, offset: u64, into: &mut [u8], urgency: Urgency) -> io::Result<()> {
+        self.read_noting(offset, into, urgency, &drop)
+    }
+
+    /// It gives `note` the size of each part that has been read.
+    pub(crate) fn read_noting(
+        &self,
+        mut offset: u64,
+        into: &mut [u8],
+        urgency: Urgency,
+        note: &dyn Fn(usize),
+    ) -> io::Result<()> {
         for part in into.chunks_mut(self.operation_bytes()) {
             self.pass(part.len(), urgency);
             self.operate(|| self.file.file.read_exact_at(part, offset))?;
             self.read_bytes.fetch_add(part.len() as u64, Relaxed);
+            note(part.len());
             offset += part.len() as u64;
         }
         Ok(())
@@ -230,7 +250,7 @@ impl Device {
     pub(crate) fn write(&self, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(part @ [_, ..]) = bytes.split_off(..bytes.len().min(self.write_bytes())) {
             self.pass(part.len(), Urgency::Background);
-            self.operate(|| {
+            let written = self.operate(|| {
                 let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
                 match *self.fault.lock() {
                     Some(Fault::Full) => Err(Errno::NOSPC),
@@ -238,7 +258,9 @@ impl Device {
                 }?;
                 self.file.file.write_all_at(&part[..powered], offset)?;
                 if powered < part.len() { Err(Errno::IO.into()) } else { Ok(()) }
-            })?;
+            });
+            self.health.lock().wrote(written.is_ok());
+            written?;
             self.written_bytes.fetch_add(part.len() as u64, Relaxed);
             offset += part.len() as u64;
         }
@@ -261,8 +283,8 @@ impl Device {
                 Err(Errno::OPNOTSUPP) => Ok(false),
                 result => result.map(|()| true).map_err(io::Error::from),
             }
-        })?;
-        if punched {
+        });
+        if punched.inspect_err(|_| self.health.lock().wrote(false))? {
             // If somebody else has taken all the free space meanwhile, the write that needs it will fail.
             let _ = fallocate(file, FallocateFlags::KEEP_SIZE, range.start, len);
             return Ok(());

@@ -128,10 +128,15 @@ impl Drive {
     }
 
     /// Returns `None` if the record is not here, and removes it if it is not intact.
-    pub(crate) fn read(self: &Arc<Self>, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
+    pub(crate) fn read(
+        self: &Arc<Self>,
+        id: RecordId,
+        urgency: Urgency,
+        note: &dyn Fn(usize),
+    ) -> io::Result<Option<Contents>> {
         let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
         let turn = (urgency == Urgency::Turn).then(|| self.device.begin_turn());
-        let result = self.read_pieces(id, &extents, urgency);
+        let result = self.read_pieces(id, &extents, urgency, note);
         drop(turn);
         let mut index = self.index.lock();
         index.unpin(&extents);
@@ -148,7 +153,7 @@ impl Drive {
         let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
         let (first, _turn) = (extents[0], self.device.begin_turn());
         let result = if extents.len() > 1 && first.content_bytes() < len {
-            self.read_pieces(id, &extents, Urgency::Turn)
+            self.read_pieces(id, &extents, Urgency::Turn, &drop)
         } else {
             let start = first.offset + HEADER_BYTES + u64::from(first.label_bytes);
             let len = first.content_bytes().min(len) as usize;
@@ -174,13 +179,20 @@ impl Drive {
     }
 
     /// Reads a page of a record, each time of another, so that one bad place does not condemn the drive.
-    /// Without records it reads the first page.
+    /// Without records it reads the first page. After a failed write it also writes the page back as it is.
     pub(crate) fn probe(&self) {
+        // Nothing else changes the page while this is held.
+        let writer = self.device.has_failed_a_write().then(|| self.writer.try_lock()).flatten();
         let last = *self.last_probed.lock();
         let next = self.index.lock().after(last);
         *self.last_probed.lock() = next.map(|(id, _)| id);
         let offset = next.map_or(0, |(_, offset)| offset);
-        self.device.probed(self.device.read_range(pages_around(offset..offset + 1)).is_ok());
+        let page = pages_around(offset..offset + 1);
+        let read = self.device.read_range(page.clone());
+        self.device.probed(read.is_ok());
+        if let (Ok(bytes), Some(_writer)) = (read, writer) {
+            drop(self.device.write(page.start, &bytes));
+        }
     }
 
     pub(crate) fn remove(self: &Arc<Self>, ids: &[RecordId]) {
@@ -224,10 +236,12 @@ impl Drive {
         };
         let extents = self.index.lock().get(id).filter(|all| all.iter().any(|it| it.offset >= file_bytes));
         let Some(extents) = extents else { return Ok(()) };
-        let moved = self.read(id, Urgency::Background).map_err(WriteError::from).and_then(|contents| {
-            contents
-                .map_or(Ok(()), |it| place(&Record { id, label: &label, parts: &[&it] }, (self, &extents)))
-        });
+        let moved =
+            self.read(id, Urgency::Background, &drop).map_err(WriteError::from).and_then(|contents| {
+                contents.map_or(Ok(()), |it| {
+                    place(&Record { id, label: &label, parts: &[&it] }, (self, &extents))
+                })
+            });
         if let (Err(_), Some(shrinking)) = (&moved, &mut *self.shrinking.lock()) {
             shrinking.displaced.push_back((id, label));
         }
@@ -262,6 +276,7 @@ impl Drive {
         id: RecordId,
         extents: &[Extent],
         urgency: Urgency,
+        note: &dyn Fn(usize),
     ) -> io::Result<Option<Contents>> {
         let mut buffer =
             self.device.pool.take(extents.iter().map(|extent| extent.space_bytes()).sum::<u64>() + 4 * PAGE);
@@ -269,10 +284,11 @@ impl Drive {
         for &extent in extents {
             let pages = pages_around(extent.space());
             let at = range.end.next_multiple_of(PAGE as usize);
-            self.device.read(
+            self.device.read_noting(
                 pages.start,
                 &mut buffer[at..][..(pages.end - pages.start) as usize],
                 urgency,
+                note,
             )?;
             let at = at + (extent.offset - pages.start) as usize;
             if !self.is_piece_of(id, extent, &buffer[at..][..extent.bytes as usize]) {

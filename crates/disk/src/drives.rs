@@ -136,7 +136,8 @@ impl Drives {
         let folders = (0..self.drives.len()).filter(|folder| *folder != later).chain([later]);
         let mut drives = folders.filter_map(|folder| self.drives[folder].get()?.as_ref());
         if self.all().filter(|drive| drive.index.lock().get(id).is_some()).count() > 1
-            && let Some(kept) = drives.find(|it| matches!(it.read(id, Urgency::Background), Ok(Some(_))))
+            && let Some(kept) =
+                drives.find(|it| matches!(it.read(id, Urgency::Background, &drop), Ok(Some(_))))
         {
             self.all().filter(|it| !Arc::ptr_eq(it, kept)).for_each(|it| it.remove_duplicate(id, kept));
         }
@@ -226,7 +227,16 @@ impl Drives {
 
     /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
     pub fn read(&self, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
-        let stored = self.searched().find_map(|drive| drive.read(id, urgency).transpose()).transpose();
+        self.read_noting(id, urgency, &drop)
+    }
+
+    fn read_noting(
+        &self,
+        id: RecordId,
+        urgency: Urgency,
+        note: &dyn Fn(usize),
+    ) -> io::Result<Option<Contents>> {
+        let stored = self.searched().find_map(|drive| drive.read(id, urgency, note).transpose()).transpose();
         stored?.map_or(Ok(None), |it| self.decrypted(id, it))
     }
 
@@ -236,6 +246,16 @@ impl Drives {
         ids: &[RecordId],
         urgency: Urgency,
     ) -> impl Iterator<Item = io::Result<Option<Contents>>> {
+        self.read_all_noting(ids, urgency, &drop)
+    }
+
+    /// The same. While it reads a large record, it gives `note` the size of each part.
+    pub fn read_all_noting(
+        &self,
+        ids: &[RecordId],
+        urgency: Urgency,
+        note: &dyn Fn(usize),
+    ) -> impl Iterator<Item = io::Result<Option<Contents>>> {
         ids.chunks(RECORDS_AT_ONCE).flat_map(move |ids| {
             let mut ready = Vec::<(RecordId, Contents)>::new();
             ids.iter().enumerate().map(move |(at, &id)| {
@@ -244,7 +264,7 @@ impl Drives {
                 }
                 match ready.iter().position(|(it, _)| *it == id) {
                     Some(at) => self.decrypted(id, ready.swap_remove(at).1),
-                    None => self.read(id, urgency),
+                    None => self.read_noting(id, urgency, note),
                 }
             })
         })
@@ -285,7 +305,7 @@ impl Drives {
         self.all().any(|drive| drive.device.needs_probe())
     }
 
-    /// Tries to read from each drive that has had an error. Call it every second.
+    /// Tries again what has failed on each drive: to read, or to write. Call it every second.
     pub fn probe(&self) {
         self.all().filter(|drive| drive.device.needs_probe()).for_each(|drive| drive.probe());
     }
@@ -293,6 +313,11 @@ impl Drives {
     /// Whether no drive takes writes for now. This is cheap.
     pub fn have_all_failed(&self) -> bool {
         self.all().all(|drive| drive.device.condition() == Condition::Failed)
+    }
+
+    /// Whether every drive [is hung](Self::hung_drives), has turned read-only or could not be opened. This is cheap.
+    pub fn are_all_unwritable(&self) -> bool {
+        self.all().all(|drive| drive.device.is_unwritable())
     }
 
     /// The free space on the drives that take writes. This is cheap.

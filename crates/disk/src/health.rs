@@ -27,13 +27,15 @@ pub(crate) struct Health {
     backoff: Duration,
     has_failed_last: bool,
     failed_probes: u32,
+    /// How many writes or discards have failed since the last write that did not.
+    failed_writes: u32,
     /// When each operation that is under way began.
     pub(crate) under_way: Vec<Instant>,
 }
 
 impl Health {
     pub(crate) fn condition(&self, now: Instant) -> Condition {
-        if Some(now) < self.failed_until || self.is_out(now) {
+        if Some(now) < self.failed_until || self.is_unwritable(now) {
             Condition::Failed
         } else if Some(now) < self.slow_until {
             Condition::Slow
@@ -51,8 +53,24 @@ impl Health {
         self.is_hung(now) || self.failed_probes >= FAILED_PROBES
     }
 
+    /// It is out, or has turned read-only.
+    pub(crate) fn is_unwritable(&self, now: Instant) -> bool {
+        self.is_out(now) || self.failed_writes >= FAILED_PROBES
+    }
+
+    pub(crate) fn has_failed_a_write(&self) -> bool {
+        self.failed_writes > 0
+    }
+
+    pub(crate) fn wrote(&mut self, is_written: bool) {
+        if is_written && self.failed_writes >= FAILED_PROBES {
+            self.failed_until = None;
+        }
+        self.failed_writes = if is_written { 0 } else { self.failed_writes.saturating_add(1) };
+    }
+
     pub(crate) fn needs_probe(&self, now: Instant) -> bool {
-        (self.has_failed_last || self.failed_probes > 0) && !self.is_hung(now)
+        (self.has_failed_last || self.failed_probes > 0 || self.has_failed_a_write()) && !self.is_hung(now)
     }
 
     pub(crate) fn probed(&mut self, is_readable: bool) {

@@ -226,19 +226,25 @@ async fn serve(
         }),
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;
+    let writer = (sessions.clone(), store.clone());
+    shutdown.write_with(move |is_leaving| {
+        writer.0.repeat_writes_now();
+        writer.1.disks().write_all(is_leaving)
+    });
     let is_directory_saved = Cell::new(config.cache_disk.is_none());
     let stop = async {
-        if config.cache_disk.is_none() {
+        if !store.disks().is_writer() {
             return steering.drain.stop(&catalog).await;
         }
         let leave = async {
             let hand_over =
                 async { _ = tokio::join!(steering.drain.stop(&catalog), store.disks().caught_up()) };
             shutdown.while_others_stay(hand_over).await;
-            is_directory_saved.set(checkpoints.save().await);
+            is_directory_saved.set(config.cache_disk.is_none() || checkpoints.save().await);
         };
         sessions.repeat_writes_now();
-        store.disks().close_after(leave).await;
+        let others = async { shutdown.outlast_writers(store.disks().ends_a_group()).await };
+        store.disks().close_after(leave, others).await;
     };
     tokio::select! {
         error = membership::follow(updates, &links, &directory, store.disks(), &saves, &weights, &steering.rules) => match error {

@@ -153,8 +153,8 @@ impl Sim {
         self.eventually(async || {
             let status = self.client(host).status().await?;
             status.why_not_ready().map_or(Ok(()), |why| bail!("host-{host} is not ready: {why}"))?;
-            let is_opening =
-                self.shape.drives > 0 && status.disk.capacity_bytes == 0 && status.disk.failed_drives == 0;
+            let has_drives = self.shape.drives > 0 && self.shape.other_disk_bytes.get(&host) != Some(&0);
+            let is_opening = has_drives && status.disk.capacity_bytes == 0 && status.disk.failed_drives == 0;
             ensure!(!is_opening, "host-{host} is opening its drives");
             Ok(())
         })

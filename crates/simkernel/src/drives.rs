@@ -31,6 +31,8 @@ pub enum DriveFault {
     Failed,
     /// No file can be made or grow.
     Full,
+    /// Every change fails with `EROFS`.
+    ReadOnly,
 }
 
 #[derive(PartialEq, Eq)]
@@ -152,6 +154,7 @@ impl Kernel {
         match fault {
             Some(DriveFault::Failed) => Err(Stop::Errno(libc::EIO)),
             Some(DriveFault::Full) if access == Access::Grow => Err(Stop::Errno(libc::ENOSPC)),
+            Some(DriveFault::ReadOnly) if access != Access::Read => Err(Stop::Errno(libc::EROFS)),
             _ => Ok(()),
         }
     }

@@ -70,7 +70,7 @@ impl Prefixes {
 
     /// Puts a state of `session` behind its turn, so that its keys find it after a crash or a rewind.
     pub(crate) fn keep_milestone(self: &Rc<Self>, session: &SessionId, (chunks, anchor): Milestone) {
-        if !self.store.disks().has_drives() {
+        if !self.store.disks().is_writer() {
             return;
         }
         let (this, session) = (self.clone(), session.clone());

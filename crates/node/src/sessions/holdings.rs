@@ -21,6 +21,7 @@ use super::LocalCopy;
 use super::admission::SharedTicket;
 use super::attachments::AttachedChunks;
 use super::records::Repeats;
+use super::rewrites::Looks;
 use super::unwritten::has_stripes;
 use super::usage::Unreported;
 use crate::clock::Clock;
@@ -56,6 +57,7 @@ pub(crate) struct Holdings {
     pub(super) gained: RefCell<HashSet<SessionId>>,
     /// The sessions of which a write to the drives has failed, and is being repeated.
     pub(super) unwritten: RefCell<std::collections::BTreeSet<SessionId>>,
+    pub(super) looks: Looks,
     pub(super) unreported: Unreported,
 }
 
@@ -122,6 +124,7 @@ impl Holdings {
             repeats: Repeats::default(),
             gained: RefCell::default(),
             unwritten: RefCell::default(),
+            looks: Looks::default(),
             unreported: Unreported::default(),
         }
     }
@@ -199,7 +202,7 @@ impl Holdings {
             Vec::from_iter(rest.map(|held| held.chunk).take(chunks.len()))
         });
         if let Some(listed) = listed.filter(|listed| listed == chunks) {
-            match self.store.disks().end_bytes() {
+            match self.store.disks().end_bytes(listed.iter().rev().find_map(|it| it.stripe)) {
                 0 => self.store.disks().inherited(session, stamp, at, &listed),
                 _ => self.spend_budget(session, stamp, at, &listed),
             }
@@ -215,6 +218,7 @@ impl Holdings {
             self.given_up.borrow_mut().remove(session);
             self.linked.borrow_mut().remove(session);
             self.gained.borrow_mut().remove(session);
+            self.looks.forget(session);
         }
         self.attached.borrow_mut().update(session, copy);
         let state =
@@ -319,6 +323,7 @@ impl Holdings {
             (self.fetch(session, blocks, |index, _| index >= first_chunk, purpose, Tiers::All), first_chunk);
         let count = count + gathered.parts.len();
         self.refresh(session, count);
+        self.keep_on_drives(session);
         self.with_copy(session, |copy| {
             let striped = copy.chunks().iter().take(count).filter(|held| held.chunk.stripe.is_some());
             self.store.memory().note_read(striped.flat_map(|held| &held.bytes));
@@ -377,6 +382,7 @@ impl Holdings {
 
     /// As [`Self::refresh`], for the chunks that are `used`, by index.
     pub(super) fn keep(&self, session: &SessionId, used: impl Fn(usize, &ChunkRef) -> bool) {
+        self.keep_on_drives(session);
         self.copies.borrow_mut().edit(session, |copy| {
             copy.refresh(self.clock.now());
             let chunks = copy.chunks().iter().enumerate().filter(|(index, held)| used(*index, &held.chunk));

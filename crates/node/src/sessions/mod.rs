@@ -23,6 +23,7 @@ mod prefix;
 mod records;
 mod recovered;
 mod retention;
+mod rewrites;
 mod shared_views;
 mod sharers;
 mod sources;
@@ -153,6 +154,7 @@ impl Sessions {
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().recheck());
         spawn_local(this.clone().review_copies());
+        spawn_local(this.clone().look_at_drives());
         spawn_local(this.clone().link_later());
         spawn_local(this.clone().sweep_attachments());
         spawn_local(this.clone().find_parts());

@@ -65,6 +65,7 @@ impl Sessions {
             self.hints.push(session.clone(), Hint::Lifetime);
         }
         if let Some(record) = reply.session.filter(|record| record.retention == Retention::Pinned) {
+            self.holdings.keep_on_drives(session);
             self.holdings.store.disks().pinned(session, &record.chunks, deadline).await;
         }
         Ok(())

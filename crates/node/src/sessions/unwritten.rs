@@ -20,7 +20,7 @@ use super::holdings::{Holdings, is_in_memory, resident};
 use crate::store::Cached;
 
 /// How often it looks whether the session's chunks have arrived.
-const ARRIVAL_POLL: Duration = Duration::from_millis(200);
+pub(super) const ARRIVAL_POLL: Duration = Duration::from_millis(200);
 /// A failed write is repeated after this, and then ever later.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = FIRST_PAUSE.saturating_mul(4);
@@ -77,12 +77,13 @@ impl Sessions {
     }
 
     /// Returns whether some of its chunks are still on their way here.
-    fn backfill(self: &Rc<Self>, session: &SessionId) -> bool {
+    pub(super) fn backfill(self: &Rc<Self>, session: &SessionId) -> bool {
         let (store, mut unconfirmed) = (&self.holdings.store, Vec::new());
         let is_fetching = self.holdings.with_copy(session, |copy| {
             let (mut position, stamp) = (0, copy.last_reply());
+            let stripe = copy.chunks().iter().rev().find_map(|it| it.chunk.stripe);
             let (mut later_bytes, end_bytes) =
-                (bytes_in(copy.chunks().iter().map(|it| it.chunk)), store.disks().end_bytes());
+                (bytes_in(copy.chunks().iter().map(|it| it.chunk)), store.disks().end_bytes(stripe));
             for held in copy.chunks() {
                 let chunk = resident(held).filter(|_| held.chunk.stripe.is_some());
                 self.replace_if_part(session, held.chunk, chunk.as_ref());

@@ -174,6 +174,7 @@ impl Sessions {
 
     /// Counts towards the lifetime of `session`, if there is a copy here.
     pub(crate) fn note_use(&self, session: &SessionId) {
+        self.holdings.keep_on_drives(session);
         self.holdings.copies.borrow_mut().edit(session, |copy| copy.touch(self.now()));
     }
 

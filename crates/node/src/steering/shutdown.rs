@@ -7,7 +7,7 @@
 //! A mark in etcd announces one. Without that, word of it is carried to the first few members that still run, in an
 //! order that all share, and is fetched from there. A node passes on all that it has heard before it ends.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,8 +44,12 @@ pub(crate) struct Shutdown {
     me: NodeId,
     directory: Rc<Directory>,
     catalog: Catalog,
-    /// These processes stop. Do you?
-    calls: Rc<Calls<Vec<NodeId>, Answer>>,
+    links: Rc<Links>,
+    calls: Rc<Calls<Question, Answer>>,
+    /// See [`Self::write_with`].
+    write_all: OnceCell<Box<dyn Fn(bool) -> bool>>,
+    /// No node stays, as far as this one could tell.
+    is_whole: Cell<bool>,
     has_begun: Cell<bool>,
     /// What it hears from now on may end with it.
     is_ending: Cell<bool>,
@@ -57,12 +61,22 @@ pub(crate) struct Shutdown {
     asked_last: RefCell<BTreeSet<NodeId>>,
 }
 
+/// These processes stop. Do you?
+#[derive(Serialize, Deserialize)]
+struct Question {
+    stopping: Vec<NodeId>,
+    /// The asker's drives are about to close, and so are all others of some group.
+    is_last_call: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Answer {
     /// Further processes that stop, which may include the one that answers.
     stopping: Vec<NodeId>,
     /// It will pass on what it was told.
     relays: bool,
+    /// At a last call, it may yet write to the drives.
+    is_writing: bool,
 }
 
 impl Shutdown {
@@ -73,7 +87,10 @@ impl Shutdown {
             me,
             directory,
             catalog,
+            links: links.clone(),
             calls,
+            write_all: OnceCell::new(),
+            is_whole: Cell::new(false),
             has_begun,
             is_ending,
             stopping,
@@ -85,13 +102,41 @@ impl Shutdown {
             told.ended.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
         });
         let asked = this.clone();
-        this.calls.serve(move |theirs, _| {
-            let theirs = BTreeSet::from_iter(theirs);
+        this.calls.serve(move |Question { stopping, is_last_call }, _| {
+            let theirs = BTreeSet::from_iter(stopping);
+            let is_leaving = asked.has_begun.get() && !asked.is_whole.get();
+            let is_writing =
+                is_last_call && asked.write_all.get().is_some_and(|write_all| write_all(is_leaving));
             let stopping = asked.stopping.borrow().difference(&theirs).copied().collect();
             asked.note_stops(theirs);
-            std::future::ready(Ok(Answer { stopping, relays: !asked.is_ending.get() }))
+            std::future::ready(Ok(Answer { stopping, relays: !asked.is_ending.get(), is_writing }))
         });
         this
+    }
+
+    /// At a holder's last call, `write_all` begins the writes that this node has put off, and says whether any are to come.
+    /// It is told whether this node is stopping, and has yet to find that all are.
+    pub(crate) fn write_with(&self, write_all: impl Fn(bool) -> bool + 'static) {
+        assert!(self.write_all.set(Box::new(write_all)).is_ok(), "there is one writer");
+    }
+
+    /// Waits for the others' last writes, if the whole cluster stops. A session's group need not include its home.
+    ///
+    /// If it only `ends_a_group`, they may go on writing, and so get a moment.
+    pub(crate) async fn outlast_writers(&self, ends_a_group: bool) {
+        let is_large = self.directory.machine().topology().is_large();
+        let outlast = async |node| {
+            while self.ask(node, true).await.is_some_and(|it| it.is_writing) {
+                sleep(SIGNAL_GAP / 10).await;
+            }
+        };
+        if self.is_whole.get() || ends_a_group {
+            // Whoever writes to a holder has exchanged messages with it.
+            let writers = self.members(|it| it.id != self.me && (!is_large || self.links.pulse(it.id) > 0));
+            let running = writers.into_iter().filter(|it| !self.ended.borrow().contains(it));
+            let patience = if self.is_whole.get() { STOP_TIMEOUT } else { MAX_SIGNAL_SPREAD };
+            _ = timeout(patience, stream::iter(running).for_each_concurrent(MAX_ASKED, outlast)).await;
+        }
     }
 
     /// From now on this node tells whoever asks that it does not stay.
@@ -150,6 +195,7 @@ impl Shutdown {
             }
         }
         tracing::info!("the whole cluster is stopping");
+        self.is_whole.set(true);
         _ = timeout(STOP_TIMEOUT, self.outlast_transient_members()).await;
     }
 
@@ -294,15 +340,18 @@ impl Shutdown {
 
     /// Each learns the stops that the other knows of. Returns whether `node` will pass them on, if it answers.
     async fn exchange_with(&self, node: NodeId) -> Option<bool> {
-        let known = self.stopping.borrow().iter().copied().collect();
-        let answer = self.calls.call(node, known, Instant::now() + ANSWER_TIMEOUT).await.and_then(Result::ok);
+        Some(self.ask(node, false).await?.relays)
+    }
+
+    async fn ask(&self, node: NodeId, is_last_call: bool) -> Option<Answer> {
+        let question = Question { stopping: self.stopping.borrow().iter().copied().collect(), is_last_call };
+        let answer =
+            self.calls.call(node, question, Instant::now() + ANSWER_TIMEOUT).await.and_then(Result::ok);
         match &answer {
             Some(Answer { relays: true, .. }) => self.asked_last.borrow_mut().remove(&node),
             _ => self.asked_last.borrow_mut().insert(node),
         };
-        let Answer { stopping, relays } = answer?;
-        self.note_stops(stopping);
-        Some(relays)
+        answer.inspect(|it| self.note_stops(it.stopping.iter().copied()))
     }
 
     fn note_stops(&self, nodes: impl IntoIterator<Item = NodeId>) {

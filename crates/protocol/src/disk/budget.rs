@@ -4,8 +4,12 @@
 //! makes a few turns recompute everything. Leaving out the same amount of each bounds what any turn recomputes. That end
 //! is also the likeliest to be rewound, and short sessions, which are the cheapest to recompute, are all end.
 //! What was withheld is written once its session has grown past it. `journal/spending-wear.md` compares other ways.
+//!
+//! A node has one budget for what it appends, and one for what its drives take. Writers go by the greatest [`Debt`].
 
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::Time;
 
@@ -23,7 +27,12 @@ pub struct WriteBudget {
     balance: f64,
     updated: Time,
     usual_session_bytes: Option<f64>,
+    holders_debt: Debt,
 }
+
+/// How much of a budget's credit is used up, in parts of `u16::MAX`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Debt(u16);
 
 impl WriteBudget {
     /// It starts full.
@@ -34,6 +43,7 @@ impl WriteBudget {
             balance: bytes_per_s * SAVINGS.as_secs_f64(),
             updated: now,
             usual_session_bytes: None,
+            holders_debt: Debt::default(),
         }
     }
 
@@ -46,14 +56,30 @@ impl WriteBudget {
     /// A chunk is written only if this much of its session follows it. That is nothing without debt, and grows without
     /// bound as the credit runs out. So it settles where the writes match the rate.
     pub fn end_bytes(&mut self, now: Time) -> u64 {
-        let earned = self.bytes_per_s * now.since(self.updated).as_secs_f64();
-        (self.balance, self.updated) =
-            ((self.balance + earned).min(self.bytes_per_s * SAVINGS.as_secs_f64()), now);
-        match -self.balance / (self.bytes_per_s * CREDIT.as_secs_f64()) {
+        match f64::from(self.debt(now).max(self.holders_debt).0) / f64::from(u16::MAX) {
             ..=0.0 => 0,
             debt @ ..1.0 => (self.usual_session_bytes.unwrap_or(1.0) * debt / (1.0 - debt)).ceil() as u64,
             _ => u64::MAX,
         }
+    }
+
+    /// Its own.
+    pub fn debt(&mut self, now: Time) -> Debt {
+        let earned = self.bytes_per_s * now.since(self.updated).as_secs_f64();
+        (self.balance, self.updated) =
+            ((self.balance + earned).min(self.bytes_per_s * SAVINGS.as_secs_f64()), now);
+        Debt((-self.balance / (self.bytes_per_s * CREDIT.as_secs_f64()) * f64::from(u16::MAX)).ceil() as u16)
+    }
+
+    /// The next chunks are for holders of which the most indebted has `debt`.
+    pub fn set_holders_debt(&mut self, debt: Debt) {
+        self.holders_debt = debt;
+    }
+
+    /// The drives have taken `bytes`.
+    pub fn charge(&mut self, now: Time, bytes: u64) {
+        self.debt(now);
+        self.balance -= bytes as f64;
     }
 
     /// Whether something that costs `bytes` is written, in which case it is charged.

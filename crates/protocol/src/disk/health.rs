@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{DriveGroup, Member, NodeId, NodeKey, Stripe};
 
-use super::Tally;
+use super::{Debt, Tally};
 use crate::Time;
 
 /// The time between two [`Health::pings`].
@@ -46,7 +46,7 @@ pub enum Standing {
     Away,
     /// That has lasted so long that another should take its place, or its drives have failed.
     Out,
-    /// That has lasted for the whole grace, so its groups may do without the place.
+    /// That has lasted for the whole grace, or for part of it if they have failed, so its groups may do without the place.
     Gone,
     /// It has no drives in this life.
     Driveless,
@@ -72,8 +72,12 @@ pub struct Report {
     pub capacity_bytes: u64,
     /// Changes when fragments have become unreadable, or readable again.
     pub losses: u32,
+    /// Changes when some have been evicted.
+    pub evictions: u32,
     /// The longest that most of a few writes in a row have taken lately.
     pub write_time: Duration,
+    /// That of their write budget, if they have one.
+    pub debt: Option<Debt>,
     /// What the drives have.
     pub tallies: BTreeMap<Stripe, Tally>,
 }
@@ -86,7 +90,7 @@ pub enum Condition {
     Opening,
     /// They take fragments.
     Working(Fill),
-    /// They hang or give only errors, or some do and the others have no room for what those had.
+    /// They hang or take no writes, or some do and the others have no room for what those had.
     Failed,
     /// It has none, or could open none.
     Absent,
@@ -144,10 +148,11 @@ impl Health {
                 return Standing::Up(fill);
             }
         };
+        let grace = if condition == Condition::Failed { self.grace / SILENCE_DIVISOR } else { self.grace };
         let is_new = condition == Condition::Opening && !is_silent && !member.stopping;
         match now.since(*seen.useless_since.get_or_insert(now)) {
             time if is_new && time < PING_INTERVAL * SILENT_PINGS => Standing::Unknown,
-            time if time >= self.grace => Standing::Gone,
+            time if time >= grace => Standing::Gone,
             time if time >= patience => Standing::Out,
             _ => Standing::Away,
         }
@@ -228,6 +233,11 @@ impl Health {
     /// The size of the drives that `node` has last had open, in any life. So a restart changes no group.
     pub fn capacity_bytes(&self, node: NodeKey) -> Option<u64> {
         self.nodes.get(&node).map(|seen| seen.report.capacity_bytes).filter(|it| *it > 0)
+    }
+
+    /// Whether the drives of any node that is pinged have a write budget.
+    pub fn knows_a_budget(&self) -> bool {
+        self.nodes.values().any(|seen| seen.report.debt.is_some())
     }
 
     /// Whether `node` is known to take no fragment now.

@@ -34,7 +34,7 @@ mod tests;
 
 use std::time::Duration;
 
-pub use budget::WriteBudget;
+pub use budget::{Debt, WriteBudget};
 pub use deferred::{Deferred, is_milestone};
 pub use health::{Condition, Fill, Health, PING_INTERVAL, Report, STRAGGLER_TIME, Standing};
 pub use latecomers::Latecomers;
@@ -42,7 +42,7 @@ pub use marks::{
     Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Tally,
     Witness,
 };
-pub use passes::{Due, Outline, Passes, Unsettled};
+pub use passes::{Due, Outline, Passes, Reminder, Unsettled};
 pub use planner::{
     Planner, is_leaving, layout_of, places_for_write, provisional_group, ring_from, stripe_of,
 };

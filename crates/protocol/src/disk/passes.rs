@@ -3,7 +3,8 @@
 //! Nobody reports a loss. All of a stripe is due when its group's record or nodes differ from those of the last pass.
 //! Otherwise the work follows what has changed. A chunk that was written, claimed or read here is *checked* with the next
 //! holder alone: if any holder lacks its fragment, one that has its own comes just before one that does not.
-//! What a pass could not settle is tried again by itself.
+//! What a pass could not settle is tried again by itself. A node that then still waits for another *reminds* that one,
+//! whose own pass may have ended before the turn fell to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
@@ -68,6 +69,9 @@ pub struct Unsettled {
     /// A check has shown it, so the group's other nodes may not look at it.
     pub is_from_check: bool,
 }
+
+/// A chunk for which another node waits, with its [`Unsettled::is_from_check`] there.
+pub type Reminder = (Stripe, ChunkId, bool);
 
 /// All that a node knows of a group without asking about chunks.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -160,6 +164,20 @@ impl Passes {
         // Any record serves, since a census asks all shards.
         let record = RecordKey::default();
         let unsettled = |(stripe, chunk)| Unsettled { chunk, stripe, record, is_from_check: false };
+        self.revived.extend(chunks.into_iter().map(unsettled));
+    }
+
+    /// Other nodes wait for this one to look at `chunks`. Those that it has left itself keep their pause.
+    pub fn remind(&mut self, mut chunks: BTreeSet<Reminder>) {
+        if chunks.is_empty() {
+            return;
+        }
+        if self.left.is_empty() {
+            self.retry_pause = FIRST_PAUSE;
+        }
+        self.left.iter().for_each(|it| _ = chunks.remove(&(it.stripe, it.chunk, it.is_from_check)));
+        let record = RecordKey::default();
+        let unsettled = |(stripe, chunk, is_from_check)| Unsettled { chunk, stripe, record, is_from_check };
         self.revived.extend(chunks.into_iter().map(unsettled));
     }
 

@@ -16,7 +16,7 @@ use super::{Fragment, FragmentId, Locations, TICK};
 const LATE_TICKS: u32 = 4;
 /// It is given up after this many, and the time that its bytes need at the least rate. Recomputing is quicker then.
 const TIMEOUT_TICKS: u32 = 200;
-/// Each fragment that it brings earns its share of this many more. So one that is on course to end by then is waited for.
+/// What it brings, or what its holder has read for it, earns its share of this many more. So one that is on course to end by then is waited for.
 const EARNED_TICKS: u64 = 800;
 /// As [`TIMEOUT_TICKS`], for one that every turn may pass.
 const BACKGROUND_TIMEOUT_TICKS: u32 = 3000;
@@ -131,6 +131,8 @@ struct Pull {
     bytes: u64,
     /// How many of the fragments have come.
     arrived: usize,
+    /// How much its holder has read.
+    read_bytes: u64,
     ticks: u32,
     is_late: bool,
 }
@@ -199,6 +201,11 @@ impl<B> ReadPlan<B> {
         self.pulls.entry(id).and_modify(|pull| pull.arrived = arrived);
     }
 
+    /// The holder has read so many `bytes` for a pull, though perhaps no whole fragment yet.
+    pub fn holder_has_read(&mut self, id: PullId, bytes: u64) {
+        self.pulls.entry(id).and_modify(|pull| pull.read_bytes = bytes.min(pull.bytes));
+    }
+
     /// A pull has ended, with the bytes of each fragment that its holder had.
     pub fn pulled(&mut self, id: PullId, bytes: Vec<Option<B>>) {
         if let Some(pull) = self.pulls.get(&id).filter(|pull| pull.is_urgent && !pull.is_late) {
@@ -263,7 +270,8 @@ impl<B> ReadPlan<B> {
             }
             let timeout = if pull.is_urgent { TIMEOUT_TICKS } else { BACKGROUND_TIMEOUT_TICKS };
             let allowed = u64::from(timeout) + pull.bytes / self.limits.least_bytes_per_tick;
-            let earned = EARNED_TICKS * pull.arrived as u64 / pull.fragments.len() as u64;
+            let earned = (EARNED_TICKS * pull.arrived as u64 / pull.fragments.len() as u64)
+                .max(EARNED_TICKS * pull.read_bytes / pull.bytes.max(1));
             let is_needed = || pull.fragments.iter().any(|id| self.chunks.contains_key(&id.chunk));
             let overdue = u64::from(pull.ticks).saturating_sub(allowed);
             if overdue > earned || overdue > 0 && !is_needed() {
@@ -376,6 +384,7 @@ impl<B> ReadPlan<B> {
                 fragments: Vec::new(),
                 bytes: 0,
                 arrived: 0,
+                read_bytes: 0,
                 ticks: 0,
                 is_late: false,
             }

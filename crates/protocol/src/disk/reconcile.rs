@@ -104,6 +104,11 @@ impl Target {
         if to.is_empty() || is_recut && !barred.is_empty() && barred.len() + surplus >= self.layout.parity() {
             return Step::Wait;
         }
+        // A host whose drives take no more may still serve what it has. The room is then left to chunks that lack parity.
+        let has_any = |nodes: &[NodeId]| found.usable().any(|(node, _)| nodes.contains(&node));
+        if is_recut && surplus >= self.layout.parity() && has_any(&self.unable) && !has_any(&self.leaving) {
+            return Step::Wait;
+        }
         let mut from = Vec::from_iter(found.usable());
         from.sort_by_key(|&(node, fragment)| (fragment, node != self.me));
         from.dedup_by_key(|(_, fragment)| *fragment);
@@ -115,8 +120,11 @@ impl Target {
 
     /// The parity that a chunk of `needed` parts must once have had, up to that of the group.
     fn parity_due(&self, needed: usize, found: &Locations) -> usize {
-        let mut narrowed = (2..=self.layout.fragments().len()).map(|hosts| self.layout.on_hosts(hosts));
-        let least = narrowed.find(|it| it.data() == needed).unwrap_or(self.layout).parity();
+        // Fragments do not record it. In doubt the chunk counts as whole, since a repair evicts.
+        let forms = [self.layout, Layout::default()]
+            .into_iter()
+            .flat_map(|layout| (2..=layout.fragments().len()).map(move |hosts| layout.on_hosts(hosts)));
+        let least = forms.filter(|it| it.data() == needed).map(Layout::parity).min().unwrap_or(1);
         let seen = found.usable().map(|(_, it)| (it.index() + 1).saturating_sub(needed));
         seen.fold(least, usize::max).min(self.layout.parity())
     }
@@ -126,6 +134,13 @@ impl Target {
         let places = || self.nodes.iter().copied().zip(self.layout.fragments());
         own.iter().all(|own| places().any(|it| it == (self.me, *own)))
             && places().all(|it| found.0.contains(&it) || self.unable.contains(&it.0))
+    }
+
+    /// The other node whose turn it is to make what is missing, if there is one.
+    pub fn awaited(&self, maker: Maker, found: &Locations) -> Option<NodeId> {
+        let places = self.nodes.iter().copied().zip(self.layout.fragments());
+        let missing = Vec::from_iter(places.filter(|it| !found.0.contains(it)));
+        self.maker(maker, &missing, found).filter(|it| *it != self.me && found.is_readable())
     }
 
     /// The one node that makes fragments. A drain does its own.

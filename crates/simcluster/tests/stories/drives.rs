@@ -97,3 +97,65 @@ fn a_fork_outlasts_its_parent_and_a_stop_of_the_whole_cluster() {
         Ok(())
     });
 }
+
+#[test]
+fn a_transient_host_without_drives_writes_to_those_of_the_others() {
+    story(async || {
+        let sim = Sim::start(Shape { other_disk_bytes: [(4, 0)].into(), ..Shape::with_drives(5) }).await;
+        sim.terminate(4).await?;
+        sim.add_arg(4, "--transient");
+        sim.restart(4);
+        sim.ready().await?;
+        sim.cache(4).open("agent").await?.append(blocks(0..100)).await?;
+
+        futures::future::try_join_all((0..5).map(|host| sim.terminate(host))).await?;
+        (0..5).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+
+        assert_eq!(sim.cache(1).read("agent").await?.len(), 100);
+        Ok(())
+    });
+}
+
+/// Sessions that began on all hosts get a state on the last, whose signal comes a second after the others'.
+async fn a_stop_keeps_the_states_of_the_last_host(is_transient: bool) -> anyhow::Result<()> {
+    let sim = Sim::start(Shape::with_drives(7)).await;
+    if is_transient {
+        sim.terminate(6).await?;
+        sim.add_arg(6, "--transient");
+        sim.restart(6);
+        sim.ready().await?;
+    }
+    sim.rest(3).await;
+    for number in 0..7 {
+        let name = number.to_string();
+        sim.cache(number as usize).open(&name).await?.append(blocks(number..number + 1)).await?;
+        let turn = sim.cache(6).turn(&name).await?;
+        turn.resolve(&[tensorkeel_simcluster::key(number)][..]).await?;
+        turn.with_state(1).append(1, blocks(100 + 2 * number..102 + 2 * number)).await?;
+    }
+    sim.rest(5).await;
+
+    let stop = async |host| {
+        sim.rest((host == 6).into()).await;
+        sim.terminate(host).await
+    };
+    futures::future::try_join_all((0..7).map(stop)).await?;
+    (0..7).for_each(|host| sim.restart(host));
+    sim.ready().await?;
+
+    for number in 0..7 {
+        assert_eq!(sim.cache(1).read(&number.to_string()).await?.len(), 3);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stop_of_the_cluster_waits_for_writes_to_other_groups() {
+    story(async || a_stop_keeps_the_states_of_the_last_host(false).await);
+}
+
+#[test]
+fn a_stop_of_the_cluster_has_a_transient_host_write_before_its_own_signal() {
+    story(async || a_stop_keeps_the_states_of_the_last_host(true).await);
+}

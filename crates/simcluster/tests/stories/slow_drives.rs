@@ -39,6 +39,24 @@ fn a_read_that_is_on_course_is_waited_for() {
 }
 
 #[test]
+fn a_fragment_that_takes_seconds_is_waited_for_here_and_on_another_host() {
+    story(async || {
+        let shape = Shape { memory_bytes: 64 << 20, ..Shape::with_drives(2) };
+        let sim = Sim::start(shape.arg("--cache-disk-rate=1MB").arg("--cache-stripe=1+0")).await;
+        sim.cache(0).open("agent").await?.append(vec![block(0, 6 << 20)]).await?;
+        sim.rest(10).await;
+
+        for reader in 0..2 {
+            try_join_all((0..2).map(|host| sim.terminate(host))).await?;
+            (0..2).for_each(|host| sim.restart(host));
+            sim.ready().await?;
+            assert_eq!(sim.cache(reader).read("agent").await?.len(), 1);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn reads_that_overrun_a_drive_are_missed_early() {
     story(async || {
         let sim = start(1, "1MB").await;

@@ -138,7 +138,7 @@ impl Backfill {
 
     fn write(&self, lacking: &[Unconfirmed]) {
         let bytes = lacking.iter().map(|it| u64::from(it.chunk.bytes)).sum();
-        if bytes > 0 && self.writer.admit(bytes) {
+        if bytes > 0 && self.writer.admit(bytes, lacking[0].chunk.stripe) {
             self.writer.push(lacking.iter().map(|it| (it.chunk, it.reference.clone())).collect());
         } else {
             lacking.iter().for_each(|it| self.memory.set_on_disk(it.chunk.id, false));

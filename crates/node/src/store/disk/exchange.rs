@@ -2,6 +2,7 @@
 //!
 //! Each call runs on a blocking thread. Dropping its future ends its stream, though not a drive's work.
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -26,6 +27,17 @@ const MAX_BUNDLED: usize = 32;
 const MAX_BUNDLED_BYTES: usize = 16 << 10;
 /// The reader must see that a slow drive is getting on.
 const MAX_SILENCE: Duration = Duration::from_millis(10);
+
+/// It is told of a part of a fragment this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How far a read has come.
+#[derive(Default)]
+pub(super) struct Arrived {
+    pub(super) fragments: AtomicUsize,
+    /// What the holder has read from its drives, which it sends only as whole fragments.
+    pub(super) bytes: AtomicUsize,
+}
 
 /// The way to every holder.
 #[derive(Clone)]
@@ -67,27 +79,34 @@ impl Exchange {
         self.read_in_line(from, fragments, urgency, None, Arc::default())
     }
 
-    /// The same, for a long fetch that `began`. It counts the fragments that have `arrived`.
+    /// The same, for a long fetch that `began`. It counts what has `arrived`.
     pub(super) fn read_in_line(
         &self,
         from: NodeId,
         fragments: Vec<FragmentId>,
         urgency: Urgency,
         began: Option<Began>,
-        arrived: Arc<AtomicUsize>,
+        arrived: Arc<Arrived>,
     ) -> impl Future<Output = io::Result<Fragments>> + use<> {
         self.spawn(move |this, handle| {
-            let count = || _ = arrived.fetch_add(1, Relaxed);
             if from == this.me {
                 let mut all = Vec::new();
                 let keep = |contents: Option<Contents>| {
                     all.push(contents.map(boxed));
-                    count();
+                    arrived.fragments.fetch_add(1, Relaxed);
                     Ok(())
                 };
-                return this.holder.read_each(&fragments, urgency, keep).map(|()| all);
+                let note = |bytes| _ = arrived.bytes.fetch_add(bytes, Relaxed);
+                return this.holder.read_each(&fragments, urgency, &note, keep).map(|()| all);
             }
-            this.ask(from, fragments.len(), &Request::Read(fragments, urgency, began), urgency, handle, count)
+            this.ask(
+                from,
+                fragments.len(),
+                &Request::Read(fragments, urgency, began),
+                urgency,
+                handle,
+                &arrived,
+            )
         })
     }
 
@@ -111,7 +130,7 @@ impl Exchange {
                 &Request::ReadStarts(fragments, len),
                 Urgency::Turn,
                 handle,
-                || (),
+                &Arrived::default(),
             )
         };
         self.spawn(read).await
@@ -178,7 +197,7 @@ impl Exchange {
         request: &Request,
         urgency: Urgency,
         handle: &TransferHandle,
-        on_fragment: impl Fn(),
+        arrived: &Arrived,
     ) -> io::Result<Fragments> {
         let mut stream = handle.attach(self.streams.connect(from, Service::Fragments)?)?;
         stream.send(request, Urgency::Turn)?;
@@ -188,12 +207,16 @@ impl Exchange {
         let mut all = Vec::new();
         while all.len() < count {
             let lens: Vec<u32> = stream.receive(urgency)?;
-            if !(1..=count - all.len()).contains(&lens.len()) {
+            if lens.is_empty() {
+                arrived.bytes.store(stream.receive::<u64>(urgency)? as usize, Relaxed);
+                continue;
+            }
+            if lens.len() > count - all.len() {
                 return Err(io::ErrorKind::InvalidData.into());
             }
             let len = lens.iter().copied().map(u64::from).sum();
             let bundle = receive_bytes(&mut stream, &self.buffers, len, urgency)?;
-            lens.iter().for_each(|_| on_fragment());
+            arrived.fragments.fetch_add(lens.len(), Relaxed);
             if let [len] = lens[..] {
                 all.push((len > 0).then_some(bundle));
             } else {
@@ -213,9 +236,10 @@ fn serve(holder: &Holder, buffers: &Pool, stream: &mut Stream) -> io::Result<()>
     match stream.receive(Urgency::Turn)? {
         Request::Read(fragments, urgency, began) if fragments.len() <= MAX_ITEMS => {
             stream.set_began(began);
-            let mut bundle = Bundle::new(stream, urgency);
-            holder.read_each(&fragments, urgency, |contents| bundle.push(contents))?;
-            bundle.send()
+            let bundle = RefCell::new(Bundle::new(stream, urgency));
+            let note = |bytes| bundle.borrow_mut().note_read(bytes);
+            holder.read_each(&fragments, urgency, &note, |contents| bundle.borrow_mut().push(contents))?;
+            bundle.into_inner().send()
         }
         Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => {
             let mut bundle = Bundle::new(stream, Urgency::Turn);
@@ -248,14 +272,34 @@ struct Bundle<'a> {
     urgency: Urgency,
     fragments: Vec<Option<Contents>>,
     last_sent: Instant,
+    read_bytes: u64,
+    /// That of a report of progress.
+    outcome: io::Result<()>,
 }
 
 impl<'a> Bundle<'a> {
     fn new(stream: &'a mut Stream, urgency: Urgency) -> Self {
-        Self { stream, urgency, fragments: Vec::new(), last_sent: Instant::now() }
+        Self {
+            stream,
+            urgency,
+            fragments: Vec::new(),
+            last_sent: Instant::now(),
+            read_bytes: 0,
+            outcome: Ok(()),
+        }
+    }
+
+    fn note_read(&mut self, bytes: usize) {
+        self.read_bytes += bytes as u64;
+        if self.outcome.is_ok() && self.last_sent.elapsed() >= PROGRESS_INTERVAL {
+            self.last_sent = Instant::now();
+            let sent = self.stream.send(&Vec::<u32>::new(), self.urgency);
+            self.outcome = sent.and_then(|()| self.stream.send(&self.read_bytes, self.urgency));
+        }
     }
 
     fn push(&mut self, contents: Option<Contents>) -> io::Result<()> {
+        std::mem::replace(&mut self.outcome, Ok(()))?;
         let is_large = contents.as_ref().is_some_and(|it| it.len() > MAX_BUNDLED_BYTES);
         if is_large {
             self.send()?;

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use tensorkeel_core::{ChunkRef, DriveGroup, Incarnation, Member, NodeId, NodeKey, Stripe};
 use tensorkeel_packing::Codes;
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{
-    Condition, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, layout_of, provisional_group,
+    Condition, Debt, Fill, Health, Layout, PING_INTERVAL, Planner, Standing, layout_of, provisional_group,
     ring_from, stripe_of,
 };
 use tokio::sync::watch;
@@ -38,6 +39,8 @@ pub(super) struct Groups {
     interim: RefCell<BTreeMap<Stripe, Rc<DriveGroup>>>,
     /// The stripes whose records name this node.
     named: RefCell<BTreeSet<Stripe>>,
+    /// When each node was last heard to have lost or evicted fragments, came back or got a place.
+    pub(super) doubted: RefCell<BTreeMap<NodeKey, Time>>,
 }
 
 /// What speaks against writing to a group, the least first.
@@ -57,10 +60,21 @@ impl Groups {
         grace: Duration,
         directory: Rc<Directory>,
     ) -> Rc<Self> {
-        let (health, (changed, records, interim, named)) =
+        let (health, (changed, records, interim, named, doubted)) =
             (RefCell::new(Health::new(grace)), Default::default());
-        let this =
-            Rc::new(Self { me, clock, codes, health, changed, wanted, directory, records, interim, named });
+        let this = Rc::new(Self {
+            me,
+            clock,
+            codes,
+            health,
+            changed,
+            wanted,
+            directory,
+            records,
+            interim,
+            named,
+            doubted,
+        });
         let changed = this.changed.clone();
         this.directory.listen(move |news| {
             if matches!(news, News::Members) {
@@ -77,7 +91,10 @@ impl Groups {
             return;
         }
         let newcomers = group.holders.iter().filter(|it| !known.holders.contains(it));
-        newcomers.for_each(|node| self.health.borrow_mut().reprieve(*node));
+        for node in newcomers {
+            self.health.borrow_mut().reprieve(*node);
+            self.doubted.borrow_mut().extend((known.epoch > 0).then(|| (*node, self.clock.now())));
+        }
         let concerns_me = self.named.borrow_mut().remove(&stripe) || group.names(self.me.key);
         self.named.borrow_mut().extend(group.names(self.me.key).then_some(stripe));
         self.records.borrow_mut().insert(stripe, Rc::new(group));
@@ -90,6 +107,11 @@ impl Groups {
     /// The group of `stripe`, if it has a record.
     pub(super) fn recorded(&self, stripe: Stripe) -> Option<Rc<DriveGroup>> {
         self.records.borrow().get(&stripe).filter(|it| !it.holders.is_empty()).cloned()
+    }
+
+    /// Whether any group has, as it does in a cluster with drives.
+    pub(super) fn are_any_recorded(&self) -> bool {
+        self.records.borrow().values().any(|it| !it.holders.is_empty())
     }
 
     /// What stands in for that record, if anything.
@@ -218,6 +240,23 @@ impl Groups {
             best = best.filter(|(least, _)| *least <= drawback).or(Some((drawback, stripe)));
         }
         best.map_or(own, |(_, stripe)| stripe)
+    }
+
+    /// The greatest among the holders of `stripe`, which are pinged from now on.
+    pub(super) fn debt(&self, stripe: Stripe) -> Debt {
+        let of_holder = |key: &NodeKey| {
+            self.standing_of(*key)?;
+            self.health.borrow().report(self.life(*key))?.debt
+        };
+        self.of(stripe).holders.iter().filter_map(of_holder).max().unwrap_or_default()
+    }
+
+    /// Whether the holders of `stripe` are known to have kept all that they had `then`, as of their last reports.
+    pub(super) fn is_intact_since(&self, stripe: Stripe, then: Time) -> bool {
+        self.of(stripe).holders.iter().all(|key| {
+            matches!(self.standing_of(*key), Some(Standing::Up(_)))
+                && self.doubted.borrow().get(key).is_some_and(|at| *at < then)
+        })
     }
 
     /// See [`Health::straggler`].

@@ -1,7 +1,7 @@
 //! Asks a stripe's group which fragments they have, and answers when they ask. [`Search`] decides.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,8 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, DriveGroup, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Claim, Condition, Goal, Health, Holdings, Latecomers, Locations, Report, Search, TICK, layout_of,
+    Claim, Condition, Goal, Health, Holdings, Latecomers, Locations, Reminder, Report, Search, TICK,
+    layout_of,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
@@ -39,6 +40,8 @@ pub(super) struct Locator {
     last_id: Cell<u64>,
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
+    /// Those that the reconciler has yet to take.
+    pub(super) reminders: RefCell<BTreeSet<Reminder>>,
 }
 
 /// Why a search asks.
@@ -82,8 +85,9 @@ impl Locator {
         // A node that left a running cluster has handed its shards over, and saved none.
         let has_saved_shards = directory.machine().checkpoints().next().is_some();
         let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
-        let (last_id, searches) = Default::default();
-        let this = Rc::new(Self { clock, groups, links, directory, last_id, searches, latecomers });
+        let (last_id, searches, reminders) = Default::default();
+        let this =
+            Rc::new(Self { clock, groups, links, directory, last_id, searches, latecomers, reminders });
         let locator = this.clone();
         this.directory.listen(move |news| {
             if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
@@ -134,6 +138,16 @@ impl Locator {
                 locator.hear(from, report, Health::was_pinged, &placer);
             }
             Message::Pong(report) => locator.hear(from, report, Health::heard, &placer),
+            Message::Remind(chunks) => {
+                let is_here =
+                    |(_, chunk, _): &Reminder| !holder.look(|it| it.holdings(&[*chunk])).fragments.is_empty();
+                locator.reminders.borrow_mut().extend(chunks.into_iter().take(MAX_ITEMS).filter(is_here));
+            }
+            Message::Superseded((stripe, epoch), chunks) => {
+                if let Some(group) = locator.groups.recorded(stripe).filter(|it| it.epoch == epoch) {
+                    holder.give_up_other_layouts(&chunks[..chunks.len().min(MAX_ITEMS)], stripe, group.data);
+                }
+            }
             Message::Renew(reads) => holder.change(|inventory| {
                 let now = clock.now();
                 for (chunk, ago) in reads.into_iter().take(MAX_ITEMS) {
@@ -209,6 +223,11 @@ impl Locator {
         }
     }
 
+    /// Sends a message that has no answer.
+    pub(super) fn tell(&self, node: NodeId, message: &Message) {
+        self.links.send(node, Channel::Fragments, message);
+    }
+
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
         self.links.send(node, Channel::Fragments, &Message::Ping);
@@ -227,6 +246,13 @@ impl Locator {
         placer: &Placer,
     ) {
         let is_open = report.condition != Condition::Opening;
+        let counts = |it: &Report| (it.capacity_bytes, it.losses, it.evictions);
+        if is_open && self.groups.health.borrow().report_if_present(from).map(counts) != Some(counts(&report))
+        {
+            let mut doubted = self.groups.doubted.borrow_mut();
+            let is_first = !doubted.contains_key(&from.key) && (report.losses, report.evictions) == (0, 0);
+            doubted.insert(from.key, if is_first { Time::default() } else { self.clock.now() });
+        }
         if note(&mut self.groups.health.borrow_mut(), from, report) && is_open {
             self.has_started(from);
             // Writes may have failed while it was away.

@@ -42,6 +42,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use tensorkeel_catalog::{Catalog, Joined};
 use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{
@@ -49,6 +50,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_disk::{DirHistory, Drives, Options};
 use tensorkeel_packing::Codes;
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Claim, Goal, Inventory, Locations, RecordKey, Reference, layout_of, stripe_of,
 };
@@ -93,8 +95,8 @@ const MAX_UNSOUGHT_BYTES: u32 = 16 << 10;
 
 /// This node's part in the disk tier.
 pub(crate) struct Disks {
-    /// Otherwise it writes nothing.
     has_drives: bool,
+    is_transient: bool,
     /// Whether a chunk is meant to outlast a host.
     has_parity: bool,
     /// A quota of memory allows this many times as much on the drives.
@@ -155,6 +157,7 @@ impl Disks {
         let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
         let mark_calls = listings::serve(clock, links, directory.clone());
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
+        holder.set_budget(budget);
         let writer = Writer::start(clock, layout, budget, memory.clone(), groups.clone(), placer.clone());
         Audit::start(memory.clone(), locator.clone());
         let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
@@ -162,6 +165,7 @@ impl Disks {
         let backfill = Backfill::start(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
             has_drives: own.is_some(),
+            is_transient: config.transient,
             has_parity: layout.has_parity(),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             is_closing: Cell::new(false),
@@ -184,15 +188,24 @@ impl Disks {
             dirs: own.map_or_else(Vec::new, |own| own.dirs.clone()),
             owner,
         }));
-        if own.is_some() {
-            let marks = Marks::start(me, clock, directory, holder.clone(), mark_calls);
+        if own.is_some() || config.transient {
             let planning = Planning {
                 catalog: catalog.clone(),
                 groups: groups.clone(),
                 holder: holder.clone(),
                 locator: locator.clone(),
             };
-            spawn_local(planning.run());
+            let disks = this.clone();
+            spawn_local(async move {
+                let mut changed = disks.groups.changed.subscribe();
+                while !disks.is_writer() {
+                    disks.groups.until_next_look(&mut changed).await;
+                }
+                planning.run().await;
+            });
+        }
+        if own.is_some() {
+            let marks = Marks::start(me, clock, directory, holder.clone(), mark_calls);
             let progress = this.progress.clone();
             spawn_local(Reconciler { groups, holder, exchange, locator, placer, marks, progress }.run());
             spawn_local(this.clone().shrink());
@@ -215,7 +228,7 @@ impl Disks {
         last: Option<Stripe>,
     ) -> Option<Stripe> {
         let last = last.filter(|it| self.writer.has_batch_for(bytes, *it));
-        (self.has_drives && bytes > 0 && (self.has_budget() || self.writer.accepts(bytes, follows_disk)))
+        (self.is_writer() && bytes > 0 && (self.has_budget() || self.writer.accepts(bytes, follows_disk)))
             .then(|| self.groups.choose(last, &|it| self.placer.is_usable(it)))
     }
 
@@ -254,9 +267,9 @@ impl Disks {
         self.writer.push_within_budget(chunks, bytes, new_bytes);
     }
 
-    /// How much of each session's end the budget leaves unwritten now.
-    pub(crate) fn end_bytes(&self) -> u64 {
-        self.writer.end_bytes()
+    /// How much of each session's end the budget leaves unwritten now, in `stripe`.
+    pub(crate) fn end_bytes(&self, stripe: Option<Stripe>) -> u64 {
+        self.writer.end_bytes(stripe)
     }
 
     /// Holds up the engine that has just appended `chunks`, if the drives are far behind. It leaves half of its time.
@@ -316,7 +329,7 @@ impl Disks {
             return true;
         }
         if !self.writer.is_queued(copy.id)
-            && self.writer.admit(copy.bytes.into())
+            && self.writer.admit(copy.bytes.into(), copy.stripe)
             && self.writer.write_now(copy, reference, claim).await
         {
             return true;
@@ -401,6 +414,11 @@ impl Disks {
         chunks.iter().zip(found).filter(|(_, it)| !it.is_readable()).map(|(chunk, _)| *chunk).collect()
     }
 
+    /// See [`Groups::is_intact_since`].
+    pub(crate) fn is_intact_since(&self, stripe: Stripe, then: Time) -> bool {
+        self.groups.is_intact_since(stripe, then)
+    }
+
     /// Who holds what of each of `chunks`.
     pub(crate) async fn locate(&self, chunks: &[ChunkRef]) -> Vec<Locations> {
         self.locator.find(chunks, Goal::Whole, Scope::Patient).await.locations
@@ -482,9 +500,9 @@ impl Disks {
             && (!self.has_drives || has_group && self.progress.has_caught_up(&self.groups, &self.holder))
     }
 
-    /// Whether this node was given drives. It then writes to the others' even if its own have failed.
-    pub(crate) fn has_drives(&self) -> bool {
-        self.has_drives
+    /// Whether this node writes to the cluster's drives. It does even if its own have failed, and a transient one needs none.
+    pub(crate) fn is_writer(&self) -> bool {
+        self.has_drives || self.is_transient && self.groups.are_any_recorded()
     }
 
     /// Whether this node was given no drives, or none of them can be opened or works.
@@ -519,7 +537,12 @@ impl Disks {
     }
 
     /// The last thing that a node does: it writes all that waits, and all that engines append until it has left.
-    pub(crate) async fn close_after(&self, leave: impl Future<Output = ()>) {
+    /// Its own drives stay open for the `others`' last writes.
+    pub(crate) async fn close_after(
+        &self,
+        leave: impl Future<Output = ()>,
+        others: impl Future<Output = ()>,
+    ) {
         let (holder, deadline) = (self.holder.clone(), Instant::now() + FLUSH_TIME);
         // Holders that stop at the same time are still there at first.
         self.writer.flush();
@@ -529,8 +552,23 @@ impl Disks {
         spawn_local(async move { renewals.report(true).await });
         leave.await;
         self.is_closing.set(true);
-        drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.flushed()).await);
+        drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), join(self.flushed(), others)).await);
         drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
+    }
+
+    /// The drives of other hosts are about to close. Returns whether this node may yet write to them.
+    pub(crate) fn write_all(&self, is_leaving: bool) -> bool {
+        self.states.write_all();
+        self.unwritten_chunks() > 0 || is_leaving && self.is_writer()
+    }
+
+    /// Whether every holder of one of this node's groups is stopping.
+    pub(crate) fn ends_a_group(&self) -> bool {
+        let stops = |key: &_| {
+            *key == self.groups.me.key || self.groups.topology().member(*key).is_none_or(|it| it.stopping)
+        };
+        let mut groups = self.groups.concerns().into_iter().filter_map(|it| self.groups.recorded(it));
+        groups.any(|it| it.holders.contains(&self.groups.me.key) && it.holders.iter().all(stops))
     }
 
     /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.

@@ -7,7 +7,6 @@ use std::cell::{Cell, RefCell};
 use std::io::{self, Read};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::{HashMap, HashSet};
@@ -20,7 +19,7 @@ use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use super::encoding::{Bytes, Decoder};
-use super::exchange::Exchange;
+use super::exchange::{Arrived, Exchange};
 use super::locator::{Locator, Scope};
 use crate::store::FetchError;
 use crate::store::blocking::spawn_blocking;
@@ -36,8 +35,8 @@ pub(super) struct Reader {
     locator: Rc<Locator>,
     exchange: Exchange,
     plan: RefCell<ReadPlan<Bytes>>,
-    /// Each with how many of its fragments have arrived.
-    pulls: RefCell<HashMap<PullId, (AbortHandle, Arc<AtomicUsize>)>>,
+    /// Each with how far it has come.
+    pulls: RefCell<HashMap<PullId, (AbortHandle, Arc<Arrived>)>>,
     /// The chunks in the plan that have failed once already.
     retried: RefCell<HashSet<ChunkId>>,
     ticking: Cell<bool>,
@@ -131,7 +130,7 @@ impl Reader {
 
     fn pull(self: &Rc<Self>, id: PullId, holder: NodeId, fragments: Vec<FragmentId>, urgency: Urgency) {
         let began = self.promises.began(fragments.iter().map(|it| it.chunk));
-        let (this, arrived) = (self.clone(), Arc::<AtomicUsize>::default());
+        let (this, arrived) = (self.clone(), Arc::<Arrived>::default());
         let read = self.exchange.read_in_line(holder, fragments, urgency, began, arrived.clone());
         let task = spawn_local(async move {
             let pulled = read.await;
@@ -202,7 +201,8 @@ impl Reader {
                 .filter(|&chunk| !self.promises.is_wanted(chunk))
                 .for_each(|it| self.forget(it));
             for (id, (_, arrived)) in &*self.pulls.borrow() {
-                self.plan.borrow_mut().progressed(*id, arrived.load(Relaxed));
+                self.plan.borrow_mut().progressed(*id, arrived.fragments.load(Relaxed));
+                self.plan.borrow_mut().holder_has_read(*id, arrived.bytes.load(Relaxed) as u64);
             }
             self.plan.borrow_mut().tick();
             self.act();

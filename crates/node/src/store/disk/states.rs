@@ -83,7 +83,7 @@ impl States {
     fn write(&self, states: Vec<Queued<Cached>>) {
         // Each may be the last reference to its bytes, and so must last until the writer has its own.
         for Queued { chunk, reference, bytes: _bytes } in states {
-            match self.writer.admit(chunk.bytes.into()) {
+            match self.writer.admit(chunk.bytes.into(), chunk.stripe) {
                 true => self.writer.push(vec![(chunk, reference)]),
                 false => self.memory.set_on_disk(chunk.id, false),
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, DriveGroup, Stripe};
-use tensorkeel_protocol::disk::{Claim, FragmentId, Holdings, Report, Stored};
+use tensorkeel_protocol::disk::{Claim, FragmentId, Holdings, Reminder, Report, Stored};
 use tensorkeel_transport::{Began, Urgency};
 
 /// The most chunks or fragments that one message names.
@@ -41,6 +41,11 @@ pub(super) enum Message {
     /// A ping with the sender's own report. It says that the one before was answered.
     PingWith(Report),
     Pong(Report),
+    /// The sender waits for the receiver to make fragments of these chunks. It has no answer, and is repeated.
+    Remind(Vec<Reminder>),
+    /// The sender has read back every fragment of these chunks from its place, in the group of this epoch.
+    /// So those of other layouts are dead. If it is lost, each node finds that out for itself.
+    Superseded((Stripe, u64), Vec<ChunkId>),
 }
 
 /// Which of a holder's fragments count in an answer.
@@ -65,6 +70,7 @@ pub(super) enum Touch {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     /// The reply is, for each, its length as a `u32` in a frame and then its bytes. Zero means that it is lacking.
+    /// A frame without lengths is followed by one with how many bytes a slow drive has read so far.
     /// A long fetch says when it began.
     Read(Vec<FragmentId>, Urgency, Option<Began>),
     /// The same for no more than so many first bytes of each, which the holder has not checked.

@@ -1,6 +1,6 @@
 //! Writes each chunk that this node appends, soon after its commit. [`WriteBudget`] and [`WriteQueue`] decide.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::hash_map::Entry;
 use std::io;
 use std::rc::Rc;
@@ -45,7 +45,8 @@ pub(super) struct Writer {
     memory: Rc<Memory>,
     groups: Rc<Groups>,
     placer: Rc<Placer>,
-    budget: Option<RefCell<WriteBudget>>,
+    has_own_budget: bool,
+    budget: RefCell<WriteBudget>,
     queue: RefCell<WriteQueue<Unwritten>>,
     queued: Rc<Counts>,
     is_flushing: Cell<bool>,
@@ -110,7 +111,7 @@ impl Writer {
         groups: Rc<Groups>,
         placer: Rc<Placer>,
     ) -> Rc<Self> {
-        let budget = budget_bytes_per_s.map(|rate| RefCell::new(WriteBudget::new(clock.now(), rate)));
+        let budget = RefCell::new(WriteBudget::new(clock.now(), budget_bytes_per_s.unwrap_or(u64::MAX)));
         let queue = RefCell::new(WriteQueue::new(memory.arena().usage().capacity_bytes));
         let (queued, is_flushing, changed, has_progressed, unwritten_bytes) = Default::default();
         let this = Rc::new(Self {
@@ -119,6 +120,7 @@ impl Writer {
             memory,
             groups,
             placer,
+            has_own_budget: budget_bytes_per_s.is_some(),
             budget,
             queue,
             queued,
@@ -146,23 +148,24 @@ impl Writer {
         is_accepted
     }
 
-    /// Whether `bytes` are to be written that are no session's end, in which case they are charged.
-    pub(super) fn admit(&self, bytes: u64) -> bool {
+    /// Whether `bytes` are to be written to `stripe` that are no session's end, in which case they are charged.
+    pub(super) fn admit(&self, bytes: u64, stripe: Option<Stripe>) -> bool {
         if !self.accepts(bytes, Some(true)) {
             return false;
         }
-        let is_afforded = self.affords(bytes, None);
+        let is_afforded = self.affords(bytes, stripe, None);
         self.unwritten_bytes.update(|total| total + if is_afforded { 0 } else { bytes });
         is_afforded
     }
 
     /// See [`WriteBudget::end_bytes`].
-    pub(super) fn end_bytes(&self) -> u64 {
-        self.budget.as_ref().map_or(0, |budget| budget.borrow_mut().end_bytes(self.clock.now()))
+    pub(super) fn end_bytes(&self, stripe: Option<Stripe>) -> u64 {
+        self.budget_for(stripe).end_bytes(self.clock.now())
     }
 
+    /// Whether this node has one, or the drives to which it may write.
     pub(super) fn has_budget(&self) -> bool {
-        self.budget.is_some()
+        self.has_own_budget || self.groups.health.borrow().knows_a_budget()
     }
 
     /// Writes the first of `chunks`, as far as the budget goes. Each comes with how many bytes follow it in its session.
@@ -174,12 +177,12 @@ impl Writer {
         bytes: u64,
         new_bytes: u64,
     ) {
-        self.budget.iter().for_each(|budget| budget.borrow_mut().note_session(bytes));
+        self.budget.borrow_mut().note_session(bytes);
         let (mut afforded, mut goes_on) = (Vec::new(), true);
         for (chunk, reference, later_bytes) in chunks.into_iter().filter(|(it, ..)| !self.is_queued(it.id)) {
             goes_on = goes_on
                 && self.queue.borrow_mut().admit(self.clock.now(), chunk.bytes.into(), Some(true))
-                && self.affords(chunk.bytes.into(), Some(later_bytes));
+                && self.affords(chunk.bytes.into(), chunk.stripe, Some(later_bytes));
             self.memory.set_on_disk(chunk.id, goes_on);
             if goes_on {
                 afforded.push((chunk, reference));
@@ -193,9 +196,15 @@ impl Writer {
         self.push(afforded);
     }
 
-    fn affords(&self, bytes: u64, later_bytes: Option<u64>) -> bool {
-        let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
-        self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, later_bytes))
+    fn affords(&self, bytes: u64, stripe: Option<Stripe>, later_bytes: Option<u64>) -> bool {
+        self.budget_for(stripe).admit(self.clock.now(), self.layout.cost(bytes), later_bytes)
+    }
+
+    fn budget_for(&self, stripe: Option<Stripe>) -> RefMut<'_, WriteBudget> {
+        let (debt, mut budget) =
+            (stripe.filter(|_| self.has_budget()).map(|it| self.groups.debt(it)), self.budget.borrow_mut());
+        budget.set_holders_debt(debt.unwrap_or_default());
+        budget
     }
 
     /// See [`WriteQueue::has_batch_for`].
@@ -437,10 +446,10 @@ impl Writer {
         if count == layout.data() && !self.is_flushing() && choose().is_some_and(has_parity) {
             return Outcome::Exposed;
         }
-        if let Some(budget) = &self.budget {
+        if self.has_own_budget {
             let bytes: u64 = batch.iter().map(|(_, chunk, _)| u64::from(chunk.bytes)).sum();
             let saved_bytes = batch.iter().map(|(encoded, ..)| encoded.saved_bytes()).sum();
-            budget
+            self.budget
                 .borrow_mut()
                 .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }

@@ -53,6 +53,7 @@ pub struct Inventory {
     released: Vec<FragmentId>,
     released_aliases: Vec<(FragmentId, Stripe)>,
     evicted: BTreeSet<Slot>,
+    evictions: u32,
     revived: BTreeSet<(Stripe, ChunkId)>,
     touched: BTreeMap<ChunkId, RecordKey>,
 }

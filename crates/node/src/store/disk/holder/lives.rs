@@ -30,7 +30,7 @@ impl Holder {
             state.recover(self.clock.now(), &drives, &found);
             info!(fragments = state.inventory.fragment_count(), "opened the cache's drives");
             let mut own = self.state.lock();
-            *own = State { quotas: std::mem::take(&mut own.quotas), ..state };
+            *own = State { quotas: std::mem::take(&mut own.quotas), budget: own.budget.take(), ..state };
             drives
         });
         let Some(drives) = self.drives.get_or_init(|| drives) else { return };

@@ -18,7 +18,9 @@ use parking_lot::Mutex;
 use tensorkeel_core::{ChunkId, Digest, Stripe};
 use tensorkeel_disk::{Contents, Drives, Options, RecordId, Usage};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::disk::{Claim, Condition, Fill, FragmentId, Holdings, Inventory, RecordKey, Report};
+use tensorkeel_protocol::disk::{
+    Claim, Condition, Fill, FragmentId, Holdings, Inventory, RecordKey, Report, WriteBudget,
+};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::warn;
@@ -59,6 +61,8 @@ pub(super) struct Holder {
 struct State {
     inventory: Inventory,
     quotas: Quotas,
+    /// It is charged for what writers give. Repairs and moves are free, or a new drive would stop all writes for hours.
+    budget: Option<WriteBudget>,
     /// The node is about to end.
     is_closed: bool,
     /// The longest that three of four writes in a row have taken lately, and when.
@@ -132,20 +136,28 @@ impl Holder {
         };
         let (hung, usage) = (drives.hung_drives(), drives.usage());
         let is_short = self.is_short_of_drives.fetch_and(hung > 0, Ordering::Relaxed) && hung > 0;
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        let debt = state.budget.as_mut().map(|it| it.debt(self.clock.now()));
         let fill = Fill::of(usage.used_bytes + state.last_write_bytes, usage.capacity_bytes)
             .max(state.quotas.fill(&state.inventory));
         Report {
             capacity_bytes: usage.capacity_bytes,
             write_time: state.write_time(self.clock.now()),
-            condition: if is_short || hung >= self.drive_count {
+            condition: if is_short || drives.are_all_unwritable() {
                 Condition::Failed
             } else {
                 Condition::Working(fill)
             },
             losses: (self.given_up.load(Ordering::Relaxed) << u8::BITS).wrapping_add(hung),
+            debt,
+            evictions: state.inventory.evictions(),
             tallies: state.inventory.tallies().clone(),
         }
+    }
+
+    /// Its [reports](Self::report) hold writers to this rate.
+    pub(super) fn set_budget(&self, bytes_per_s: Option<u64>) {
+        self.state.lock().budget = bytes_per_s.map(|rate| WriteBudget::new(self.clock.now(), rate));
     }
 
     /// When a fragment that another holder has passed on was last written here.
@@ -157,6 +169,17 @@ impl Holder {
     pub(super) fn give_up(&self, id: FragmentId, stripe: Stripe, is_lost: bool) {
         self.change(|inventory| inventory.remove_from(id, stripe));
         self.given_up.fetch_add(is_lost.into(), Ordering::Relaxed);
+    }
+
+    /// Erases what `stripe` has here of `chunks`, except in layouts of `data` parts.
+    pub(super) fn give_up_other_layouts(&self, chunks: &[ChunkId], stripe: Stripe, data: u8) {
+        self.change(|inventory| {
+            for (index, fragment) in inventory.holdings(chunks).fragments {
+                if fragment.needed() != usize::from(data) {
+                    inventory.remove_from(FragmentId { chunk: chunks[index as usize], fragment }, stripe);
+                }
+            }
+        });
     }
 
     pub(super) fn look<T>(&self, look: impl FnOnce(&Inventory) -> T) -> T {
@@ -210,16 +233,17 @@ impl Holder {
         self.unless_rotten(drives, id, drives.read(record_id(id), urgency))
     }
 
-    /// Gives `take` the outcome of [`Self::read`] for each of `ids` in turn. It blocks.
+    /// Gives `take` the outcome of [`Self::read`] for each of `ids` in turn, and `note` the bytes on the way. It blocks.
     pub(super) fn read_each(
         &self,
         ids: &[FragmentId],
         urgency: Urgency,
+        note: &dyn Fn(usize),
         mut take: impl FnMut(Option<Contents>) -> io::Result<()>,
     ) -> io::Result<()> {
         let Some(drives) = self.drives() else { return ids.iter().try_for_each(|_| take(None)) };
         let records = Vec::from_iter(ids.iter().copied().map(record_id));
-        let mut reads = drives.read_all(&records, urgency).zip(ids);
+        let mut reads = drives.read_all_noting(&records, urgency, note).zip(ids);
         reads.try_for_each(|(read, id)| take(self.unless_rotten(drives, *id, read)))
     }
 
@@ -245,7 +269,7 @@ impl Holder {
     /// Whether each of `fragments` can be read. It blocks.
     pub(super) fn check(&self, fragments: &[FragmentId]) -> Vec<bool> {
         let mut intact = Vec::new();
-        drop(self.read_each(fragments, Urgency::Background, |contents| {
+        drop(self.read_each(fragments, Urgency::Background, &drop, |contents| {
             intact.push(contents.is_some());
             Ok(())
         }));

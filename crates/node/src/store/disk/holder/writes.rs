@@ -86,10 +86,13 @@ impl Holder {
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
         if written.is_ok() && has_news {
+            let bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
             if puts.iter().any(|put| put.claim.idle.is_some()) {
                 state.last_repair = self.clock.now();
+            } else if let Some(budget) = &mut state.budget {
+                budget.charge(self.clock.now(), bytes);
             }
-            state.last_write_bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
+            state.last_write_bytes = bytes;
             state.note_write(self.clock.now(), self.clock.now().since(now));
         }
         let mut is_overtaken = false;

@@ -34,13 +34,15 @@ use super::holder::Holder;
 use super::locator::{Found, Locator, Scope};
 use super::marks::Marks;
 use super::placer::Placer;
-use super::wire::{MAX_ITEMS, Reason};
+use super::wire::{MAX_ITEMS, Message, Reason};
 
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 16;
 /// A *pack* is settled as one. Each chunk counts as its fragment here and this much more, so a pass begins with single ones.
 const MIN_PACK_BYTES: u64 = 1 << 10;
 const MAX_PACK_BYTES: u64 = 256 << 10;
+/// A chunk that is being cut anew takes room for two forms. No further one begins once their fragments here are one part in this many of the drives.
+const DOUBLED_DIVISOR: u64 = 256;
 /// A pack that has taken no longer allows one of twice its size.
 const QUICK_PACK: Duration = Duration::from_millis(200);
 /// Packs that are under way together share a slow drive, and might all time out. One that takes this long narrows the window, and the packs.
@@ -102,6 +104,8 @@ struct Kept {
     own: Vec<Fragment>,
     /// See [`Unsettled::is_from_check`].
     is_from_check: bool,
+    /// An earlier pass has left it.
+    is_retry: bool,
 }
 
 /// A chunk for which this node has a step to take.
@@ -127,6 +131,7 @@ impl Reconciler {
             let demanded = self.progress.demanded.borrow().clone();
             demanded.iter().for_each(|it| passes.forget(*it));
             passes.revive(self.holder.change(Inventory::take_revived));
+            passes.remind(self.locator.reminders.take());
             let (fresh_marks, left, refusals, written, writes) = Default::default();
             let next_look = Cell::new(Some(Instant::now() + uninterrupted));
             let pass = Pass {
@@ -239,7 +244,7 @@ impl Reconciler {
                 let is_due = retry.map_or(due.stripes.contains(&stripe), |it| it.stripe == stripe);
                 // A check and a pass choose different makers. If either stood in for the other, all nodes might wait.
                 if is_due && seen.insert((stripe, kept.stored.id.chunk, is_from_check)) {
-                    batch.push(Kept { is_from_check, ..kept });
+                    batch.push(Kept { is_from_check, is_retry: retry.is_some(), ..kept });
                 }
             }
             if batch.len() >= MAX_ITEMS {
@@ -263,9 +268,13 @@ impl Reconciler {
             match of_chunk.find(|it| it.stored.stripe == stored.stripe) {
                 Some(kept) if kept.own.contains(&stored.id.fragment) => {}
                 Some(kept) => kept.own.push(stored.id.fragment),
-                None => {
-                    all.push(Kept { own: vec![stored.id.fragment], stored, record, is_from_check: false })
-                }
+                None => all.push(Kept {
+                    own: vec![stored.id.fragment],
+                    stored,
+                    record,
+                    is_from_check: false,
+                    is_retry: false,
+                }),
             }
         }
         all
@@ -327,22 +336,28 @@ impl Reconciler {
             open.sort_by_key(|(kept, ..)| kept.stored.id.chunk);
         }
         let (mut open, mut under_way) = (open.into_iter().peekable(), FuturesUnordered::new());
+        let (mut doubled, most_doubled) = (0, self.holder.usage().capacity_bytes / DOUBLED_DIVISOR);
         loop {
-            while under_way.len() < pass.window.get() && open.peek().is_some() {
-                let (mut pack, mut bytes) = (Vec::new(), 0);
+            while under_way.len() < pass.window.get() && doubled <= most_doubled && open.peek().is_some() {
+                let (mut pack, mut bytes, before) = (Vec::new(), 0, doubled);
                 let size = |(kept, ..): &Open| u64::from(kept.stored.bytes) + MIN_PACK_BYTES;
-                while let Some(next) =
-                    open.next_if(|it| bytes == 0 || bytes + size(it) <= pass.pack_bytes.get())
-                {
+                while let Some(next) = open.next_if(|it| {
+                    bytes == 0 || bytes + size(it) <= pass.pack_bytes.get() && doubled <= most_doubled
+                }) {
+                    let (kept, _, survey) = &next;
+                    if kept.own.iter().any(|it| it.needed() != survey.target.layout.data()) {
+                        doubled += size(&next);
+                    }
                     bytes += size(&next);
                     pack.extend(self.if_still_open(next, pass));
                 }
                 under_way.push(join(
-                    ready((Instant::now(), pack.iter().map(size).sum())),
+                    ready((Instant::now(), pack.iter().map(size).sum(), doubled - before)),
                     self.settle(pack, pass),
                 ));
             }
-            let Some(((began, bytes), ())) = under_way.next().await else { return };
+            let Some(((began, bytes, recut), ())) = under_way.next().await else { return };
+            doubled -= recut;
             pass.pace(bytes, began.elapsed());
         }
     }
@@ -362,7 +377,7 @@ impl Reconciler {
     /// Those of `chunks` for which this node has a step to take now.
     async fn open_among(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Open> {
         let survey = async |(stripe, chunks): (_, Vec<_>)| (self.survey(stripe, &chunks, pass).await, chunks);
-        let mut open = BTreeMap::new();
+        let (mut open, mut reminders) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (survey, chunks) in join_all(by_stripe(chunks).into_iter().map(survey)).await {
             let Some((survey, found)) = survey else {
                 chunks.iter().for_each(|(_, kept)| pass.leave(kept));
@@ -373,12 +388,24 @@ impl Reconciler {
                     Step::Rest if survey.is_complete => {}
                     Step::Wait
                         if survey.is_complete && survey.target.lacks_only_unable(&kept.own, &found) => {}
-                    Step::Rest | Step::Wait => pass.leave(&kept),
+                    Step::Rest => pass.leave(&kept),
+                    Step::Wait => {
+                        pass.leave(&kept);
+                        if let Some(maker) =
+                            survey.target.awaited(kept.maker(), &found).filter(|_| kept.is_retry)
+                        {
+                            let reminder = (kept.stored.stripe, kept.stored.id.chunk, kept.is_from_check);
+                            reminders.entry(maker).or_default().push(reminder);
+                        }
+                    }
                     Step::Write { .. } | Step::Erase(..) => {
                         _ = open.insert(at, (kept, found, survey.clone()))
                     }
                 }
             }
+        }
+        for (maker, all) in reminders {
+            all.chunks(MAX_ITEMS).for_each(|some| self.locator.tell(maker, &Message::Remind(some.into())));
         }
         open.into_values().collect()
     }

@@ -18,7 +18,7 @@ use super::{Kept, Open, Pass, READ_TIMEOUT, Reconciler, Survey};
 use crate::store::blocking::spawn_blocking;
 use crate::store::disk::encoding::{Bytes, rebuild, recut, slice};
 use crate::store::disk::exchange::Payload;
-use crate::store::disk::wire::{MAX_ITEMS, Put, Reason, Receipt, Refusal};
+use crate::store::disk::wire::{MAX_ITEMS, Message, Put, Reason, Receipt, Refusal};
 
 /// A chunk may take a copy, a rebuild and erasures, and some of those may fail.
 const MAX_STEPS: usize = 8;
@@ -113,6 +113,7 @@ impl Reconciler {
         // Rot shows only when a fragment is read.
         let proofs = erasures.iter().map(|(job, _, proofs)| (job, proofs));
         let answers = ask_holders(proofs, |node, ids| self.exchange.check(node, ids)).await;
+        let mut superseded = BTreeMap::<_, Vec<_>>::new();
         let each = erasures.into_iter().zip(answers).map(|((mut job, fragment, proofs), answers)| {
             job.is_put_off = answers.len() < proofs.len();
             job.found.0.retain(|it| !answers.contains(&(*it, false)));
@@ -120,10 +121,24 @@ impl Reconciler {
                 self.holder.give_up(job.id(fragment), job.kept.stored.stripe, proofs.is_empty());
                 job.kept.own.retain(|it| *it != fragment);
                 job.found.0.retain(|it| *it != (job.target.me, fragment));
+                if proofs.iter().map(|(_, it)| *it).eq(job.target.layout.fragments()) {
+                    let Stored { id, stripe, .. } = job.kept.stored;
+                    let is_dead = |(node, it): &&Place| {
+                        *node != job.target.me && it.needed() != job.target.layout.data()
+                    };
+                    for (node, _) in job.found.0.iter().filter(is_dead) {
+                        superseded.entry((*node, (stripe, job.survey.epoch))).or_default().push(id.chunk);
+                    }
+                }
             }
             job
         });
-        each.collect()
+        let jobs = each.collect();
+        // Full drives would otherwise evict live fragments, until the others' next passes find the dead ones.
+        for ((node, group), chunks) in superseded {
+            self.locator.tell(node, &Message::Superseded(group, chunks));
+        }
+        jobs
     }
 
     async fn write(&self, writings: Vec<Writing>, pass: &Pass) -> Vec<Job> {

@@ -82,6 +82,7 @@ impl Inventory {
             if turns.peek().is_none_or(|Reverse(other)| next <= *other) {
                 released += self.release(chunk);
                 self.evicted.insert(turn.record.slot());
+                self.evictions = self.evictions.wrapping_add(1);
                 if used < Age(u64::MAX) {
                     let horizon = self.horizons.entry(within.cloned()).or_default();
                     *horizon = used.max(*horizon);
@@ -113,6 +114,11 @@ impl Inventory {
             }
         }
         samples
+    }
+
+    /// Changes whenever a chunk is evicted that may be listed.
+    pub fn evictions(&self) -> u32 {
+        self.evictions
     }
 
     /// Whether a repair may evict for a fragment of `namespace` that was last `used` then.
