@@ -42,7 +42,7 @@ Each is described as it was then, and some rows overlap.
 | repair-without-etcd-doubles-fragments | While etcd is down, nodes that see two losses in different orders may give one stand-in two fragments of a chunk, so the chunk outlasts fewer losses than its parity suggests | not yet tried |  |
 | repair-evicts-idle-sessions | If no host has room, or room within the quota, a repair evicts the idlest sessions from the drives | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
 | small-drives-evict-beside-room | With no more hosts than fragments, or a few large hosts among many small ones, the small drives evict while others have room | open | `small-drives-evict-beside-room` |
-| crash-forgets-order-of-reads | A node that crashes or drops its copy before its round of 30 s reports none of its reads, so full drives may evict a prompt that is in use before idle sessions | not yet tried |  |
+| crash-forgets-order-of-reads | A node that crashes or drops its copy before its round of 30 s reports none of its reads, so full drives may evict a prompt that is in use before idle sessions | open | `crash-forgets-order-of-reads` |
 | put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | open | `put-for-reused-name-is-freed` |
 | repair-may-miss-a-chunk | A chunk once stayed unrepaired after a host was lost during a partition; that code is gone, but the cause was never traced | not yet tried |  |
 | stalled-publisher-delays-repair | A stalled publisher keeps its claim on disk space for up to 120 s, and repairs that fit nowhere keep taking turns, so a version stays on one copy for one or more `repair_after` (29 s instead of 2) and other publishes get `Full` | not yet tried |  |
@@ -71,7 +71,7 @@ Each is described as it was then, and some rows overlap.
 | soak-with-disks-grows | No soak with disks has passed: etcd gains keys up to a bound, and on 64 hosts memory and descriptors grew for reasons that were not traced | open | `soak-with-disks-grows` |
 | slow-drive-is-missed | Blocks that are only on a slow drive are missed if the read takes over 10 s, whatever the caller's timeout | open | `slow-drive-is-missed` |
 | sigterm-misses-by-keys | Short of processor time, a search by keys during a SIGTERM misses blocks that exist; two likely causes are fixed, and neither is proved | open | `snug-drives-miss-after-a-drain` |
-| deposed-host-gets-no-relay | If packets between a host and most others are dropped, it loses its shards, and readers then give up on it before a relay is sought (7 of 30 reads missed) although a third host reaches both | not yet tried |  |
+| deposed-host-gets-no-relay | If packets between a host and most others are dropped, it loses its shards, and readers then give up on it before a relay is sought (7 of 30 reads missed) although a third host reaches both | open | `deposed-host-gets-no-relay` |
 | overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | open | `overlapped-put-is-missed-at-first` |
 | resolve-loses-moving-session | A resolve misses a session that moves more than three times during it, and by keys after one move if many hosts are indexed at that key | not yet tried |  |
 | slow-handover-makes-turns-fall-back | One call to etcd that takes most of a second during a planned handover makes turns fall back; three simulated runs with that verdict were not traced | not yet tried |  |
@@ -121,7 +121,7 @@ Each is described as it was then, and some rows overlap.
 | sglang-tenant-guard-untested | No test covers leaving out a tenant's SGLang writes that have media or no tree node, and a write that slipped through would outlast an erasure (a risk; the code reads as right) | fixed | "Keep a mistyped salt, and SGLang's evictions, from storing what no erasure reaches" |
 | gpu-paths-never-run | Copies to and from a GPU, the layout by KV head, and following updates by NCCL, IPC or sleep have never run on a GPU, and a mistake there gives wrong tokens (a risk) | not yet tried |  |
 | hybrid-speculation-never-run | Hybrids with speculative decoding are no longer refused, although EAGLE, draft models and Mamba were never run (a risk) | not yet tried |  |
-| forked-child-cannot-connect | With an extension from `cargo build --workspace`, a forked child that closes its descriptors cannot connect; the shipped build avoids that by leaving a feature out | not yet tried |  |
+| forked-child-cannot-connect | With an extension from `cargo build --workspace`, a forked child that closes its descriptors cannot connect; the shipped build avoids that by leaving a feature out | no bug | In a try with the package from `make build`, a forked child closed its descriptors and connected. No page offers an extension from `cargo build` |
 | lmcache-drops-partial-stores | Objects that only some ranks store again through LMCache are dropped, after being held locked for up to the timeout | not yet tried |  |
 | broken-idle-drive-goes-unnoticed | Nothing reads an idle drive, so a broken one is not made up for until it is used; the audit now uses it first (6450c611) | open | `idle-drive-fails-unnoticed` |
 | expired-writer-repeats-a-write | A departed host's receipt goes after an hour, which is safe only if no owner's list of members is an hour behind; the journal argues that only a cancellation could be repeated | not yet tried |  |
@@ -157,13 +157,13 @@ Each is described as it was then, and some rows overlap.
 | handle-may-refuse-to-resolve | Then: A superseded handle "gives its own blocks or a miss". Since: It may also resolve to `Moved` | no bug | The price of a fix: the error replaces a wrong count |
 | replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`. Ranks' turns [now truncate first too](bugs/replace-is-full-for-ever.md) |
 | repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | open | `ranks-repeat-lacks-room` |
-| chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried |  |
+| chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried | Without a fault, chains left within a second in two tries, with and without drives. A fault is not tried |
 | crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | no bug | By reading: 0.1.0 allowed any miss by keys once a parent was freed, and today's exception is narrower. A truncated parent is the row forks-of-cut-parent-miss-a-chunk |
 | small-ulimit-is-denied | Then: No such limit. Since: A `ulimit -f` below the node's memory gives `Denied` for writes of over 64 KiB | no bug | The price of [the fix for stray writes](bugs/stray-write-changes-another-engines-block.md) |
 | unwritable-disks-stop-failover | Then: Only an outage of etcd held up changes of ownership. Since: "The same holds while no node can write to its `data_dir`" | no bug | The price of [the fix for rollbacks](bugs/rollback-without-a-witness.md) |
 | metrics-name-namespaces | Then: "Its metrics name models". Since: "models and namespaces", by default to anybody | no bug | By reading: docs/security.md says what the port shows. No page promised to hide a namespace, and a token does |
 | repair-may-evict | Then: "Repair gives way to turns". Since: "Repair yields to turns, and may evict" | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
-| promises-lost-in-shortening | Then: "No error quotes a key's file"; once a node has ended, "its engines give its memory back to the system". Since: Neither is on these pages | not yet tried |  |
+| promises-lost-in-shortening | Then: "No error quotes a key's file"; once a node has ended, "its engines give its memory back to the system". Since: Neither is on these pages | no bug | In a try, neither `node` nor `doctor` quoted a malformed cache key, token or TLS key. docs/sizing.md still says that the old arena is given back, and its exception is open as `dead-nodes-arena-stays` |
 
 ## Caveats in the manual
 
