@@ -179,7 +179,7 @@ Each is described as it was then, and some rows overlap.
 | racks-are-unset | Without `rack`, both copies of saved weights may lie in one rack, whose loss loses the version | no bug | By reading: the promise is two hosts, and a node cannot know its rack unless it is told |
 | forget-trusts-the-operator | Forgetting a paused or cut-off node counts as proof of death and voids the guarantees, and the controller does so for `out-of-service` if the port is silent | no bug | An assumption: `forget` is given a dead node |
 | node-left-running-in-a-restore | A node that was not stopped before a restore goes on serving its engines from the old directory | no bug | Both runbooks begin with stopping every node, and name this result. A restore refuses while it reaches one. In a try with one of four cut off, that node marked its reads `stale` and confirmed no open, append or alias. It served its own earlier put unmarked, as a silent holder may |
-| loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | open | `loaders-accept-stale-weights`, [fixed in part](bugs/loaders-accept-stale-weights.md). A version that is named itself still opens, marked `stale` |
+| loaders-accept-stale-weights | While etcd is out of reach, loaders and `rollout` go on with only a warning, although the alias may have moved or the version been deleted | fixed | [journal](bugs/loaders-accept-stale-weights.md). A version that is named itself still opens, marked `stale` |
 | expiry-loses-sessions | An outage of several racks for over an hour expires their hosts, and loses sessions whose drives are intact | open | `expiry-loses-sessions` |
 | autoscaler-does-not-wait | Nothing holds a machine until its drain has ended, and with warm drives no drain ends without `--evict` | no bug | By reading: 0.1.0 says nothing of autoscalers, and docs/kubernetes.md says that none waits. A stop without a miss is promised only once `drain` has returned, and both versions say that warm drives need `--evict` |
 | lone-owner-loses-sessions | On two hosts, or with all others drained, an owner goes on alone and its crash loses its shards' sessions; transient hosts do not count | no bug | By reading: the list's survival is promised only with a backup, and docs/semantics.md gives the small clusters that lack one. The result is a miss |

@@ -14,4 +14,4 @@
 
 **Wrong guesses.** Refusing every stale alias. `latest` is the default, so no such engine could restart while etcd was down.
 
-**Left,** as a known issue: hosts that are cut off go by the members that they knew. If others join meanwhile, the two sides' panels need not share a host. See also [the move that nobody had witnessed](alias-move-is-acknowledged-unwitnessed.md).
+**Later fixes:** [the move that nobody had witnessed](alias-move-is-acknowledged-unwitnessed.md), and [hosts that join](new-hosts-confirm-a-former-alias.md), also during a cut.

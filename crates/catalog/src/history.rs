@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::weights::{ModelName, Upload, VersionName};
+use tensorkeel_core::weights::{ModelName, Upload};
 use tensorkeel_core::{ClusterId, Digest, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -58,12 +58,8 @@ pub enum Matter {
     Write(Signature),
     /// They should read this model's record.
     Model(ModelName),
-    /// At least half must read this model's record, in which an alias has moved. It waits for as long as the caller does.
-    Move(ModelName),
     /// Two disks must note the name of this saved version. These holders are asked first.
     Name(Upload, Vec<NodeId>),
-    /// Most must answer, and none may know that this alias has left that version since that generation.
-    Alias(ModelName, VersionName, VersionName, u64),
 }
 
 /// What one process knows of the store's history.

@@ -23,11 +23,12 @@ use crate::dispatcher::Dispatcher;
 use crate::engines::Engines;
 use crate::http::Http;
 use crate::inspect::Inspector;
+use crate::jury::Juror;
 use crate::key_lists::KeyLists;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::ranks::Ranks;
 use crate::rdma::Cards;
-use crate::saves::{Disk, LastCopies, Roster, Saves, Writers};
+use crate::saves::{Disk, LastCopies, Models, Roster, Saves, Writers};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
 use crate::store::{Memory, Store, Watches};
@@ -137,7 +138,9 @@ async fn serve(
     let known = directory.clone();
     let members = move || known.machine().topology().members().cloned().collect();
     let writers = Writers::start(links.clone(), directory.clone(), clock);
-    let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), writers, members);
+    let models =
+        Models::new(catalog.clone(), Juror::start(links.clone(), directory.clone(), catalog.clone()));
+    let saves = Saves::start(&config, me, disk, models, transport.streams.clone(), writers, members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
     spawn_local(Roster::keep(saves.clone(), config.data_dir.clone(), joined.cluster));
     let known = directory.clone();

@@ -17,6 +17,7 @@ mod heap;
 mod history;
 mod http;
 mod inspect;
+mod jury;
 mod key_lists;
 mod key_map;
 mod membership;

@@ -2,7 +2,7 @@
 //!
 //! Every node picks the same few members as its *panel*. Those note a change before it is acknowledged, and say what they
 //! have seen before a version is denied or its name gets contents. Any two majorities of a panel share a member.
-//! A call goes on without a majority that stays silent, since a publish needs only two hosts. An alias's move does not.
+//! A call goes on without a majority that stays silent, since a publish needs only two hosts.
 //!
 //! Besides, no token is used and no change acknowledged before some disk has noted it. Any member stands in for this
 //! node's own disk there, so a host whose disk is slow or has failed still takes part.
@@ -17,8 +17,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::{Catalog, CatalogError, Consultation, Matter, Signature};
-use tensorkeel_core::weights::{ModelName, Upload, VersionName};
-use tensorkeel_core::{Error, Member, NodeId};
+use tensorkeel_core::weights::{ModelName, Upload};
+use tensorkeel_core::{Error, NodeId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -26,11 +26,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
 
-const PANEL: usize = 7;
+pub(crate) const PANEL: usize = 7;
 /// How long the rest of a panel has, once a majority has answered.
-const GRACE: Duration = Duration::from_millis(100);
+pub(crate) const GRACE: Duration = Duration::from_millis(100);
 const ASKED_AT_ONCE: usize = 3;
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long this node's own disk has, before each round of questions.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// No takeover waits for a ward, and the wards of a whole fleet may be slow together.
@@ -44,8 +44,6 @@ enum Question {
     Note(Option<Signature>),
     ReadModel(ModelName),
     NoteName(Upload),
-    /// As [`Matter::Alias`]. A callee that knows of a move refuses.
-    Alias(ModelName, VersionName, VersionName, u64),
 }
 
 struct Witnesses {
@@ -74,13 +72,6 @@ pub(crate) fn start(
                 Question::Note(Some(signature)) => catalog.note_here(signature).await.map_err(failed)?,
                 Question::ReadModel(name) => drop(catalog.model(&name).await.map_err(failed)?),
                 Question::NoteName(upload) => catalog.note_name_here(upload).await.map_err(failed)?,
-                Question::Alias(name, alias, version, generation) => {
-                    drop(timeout_at(Instant::now() + ANSWER_TIMEOUT / 4, catalog.model(&name)).await);
-                    let known = catalog.known_model(&name);
-                    if known.generation > generation && known.aliases.get(&alias) != Some(&version) {
-                        return Err(Error::Conflict("the alias has moved".into()));
-                    }
-                }
             }
             Ok(catalog.latest_write())
         }
@@ -98,12 +89,8 @@ pub(crate) fn start(
 }
 
 impl Witnesses {
-    async fn consult(self: Rc<Self>, Consultation { matter, mut outcome }: Consultation) {
-        let is_open_ended = matches!(matter, Matter::Move(_));
-        tokio::select! {
-            settled = self.settle(matter) => drop(outcome.send(settled)),
-            () = outcome.closed(), if is_open_ended => {}
-        }
+    async fn consult(self: Rc<Self>, Consultation { matter, outcome }: Consultation) {
+        drop(outcome.send(self.settle(matter).await));
     }
 
     async fn settle(&self, matter: Matter) -> Result<(), CatalogError> {
@@ -113,7 +100,6 @@ impl Witnesses {
             Matter::Model(name) => {
                 drop(self.ask(&self.reachable_panel(), &Question::ReadModel(name), ANSWER_TIMEOUT).await)
             }
-            Matter::Move(name) => self.inform_jury(Question::ReadModel(name)).await,
             Matter::Name(upload, holders) => {
                 let (question, deadline) = (Question::NoteName(upload), Instant::now() + NAME_TIMEOUT);
                 let mut patience = ANSWER_TIMEOUT;
@@ -135,36 +121,8 @@ impl Witnesses {
                     sleep(GRACE).await;
                 }
             }
-            Matter::Alias(name, alias, version, generation) => {
-                let (jury, question) = (self.jury(), Question::Alias(name, alias, version, generation));
-                let answers = self.ask(&jury, &question, ANSWER_TIMEOUT).await;
-                if answers.len() <= jury.len() / 2 || answers.iter().any(Result::is_err) {
-                    return Err(CatalogError::Unavailable(
-                        "the other nodes do not confirm the alias either".into(),
-                    ));
-                }
-            }
         }
         Ok(())
-    }
-
-    /// Returns once those who have not answered are no majority, and so cannot confirm an alias's former version.
-    async fn inform_jury(&self, question: Question) {
-        let mut informed = BTreeSet::new();
-        loop {
-            let (jury, deadline) = (self.jury(), Instant::now() + ANSWER_TIMEOUT);
-            let ask =
-                async |node| self.calls.call(node, question.clone(), deadline).await?.ok().map(|_| node);
-            let mut answers = FuturesUnordered::from_iter((&jury - &informed).into_iter().map(ask));
-            loop {
-                if jury.difference(&informed).count() <= jury.len() / 2 {
-                    return;
-                }
-                let Some(answer) = answers.next().await else { break };
-                informed.extend(answer);
-            }
-            sleep(GRACE).await;
-        }
     }
 
     /// The latest writes that its members have seen.
@@ -193,18 +151,9 @@ impl Witnesses {
     }
 
     fn reachable_panel(&self) -> BTreeSet<NodeId> {
-        self.panel(|it| !it.silent && !self.directory.seems_dead(it.id))
-    }
-
-    /// The panel for aliases. Silence takes nobody off it, so both sides of a cut have the same.
-    /// It has no host that has said that it goes, or that it may.
-    fn jury(&self) -> BTreeSet<NodeId> {
-        self.panel(|it| !it.stopping && !it.ending && !it.transient)
-    }
-
-    fn panel(&self, is_eligible: impl Fn(&Member) -> bool) -> BTreeSet<NodeId> {
         let machine = self.directory.machine();
-        let members = machine.topology().members().filter(|it| is_eligible(it));
+        let members =
+            machine.topology().members().filter(|it| !it.silent && !self.directory.seems_dead(it.id));
         let ranked = BTreeSet::from_iter(members.map(|it| (it.stopping, it.transient, it.id)));
         ranked.into_iter().take(PANEL).map(|(.., id)| id).collect()
     }

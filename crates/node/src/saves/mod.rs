@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use tensorkeel_catalog::{Catalog, Touched};
+use tensorkeel_catalog::Touched;
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{
@@ -54,7 +54,8 @@ pub(crate) use self::disk::{Disk, ShardFile};
 use self::idle_uploads::IdleUploads;
 pub(crate) use self::last_copies::LastCopies;
 pub(crate) use self::losses::Search;
-use self::models::{Models, within};
+pub(crate) use self::models::Models;
+use self::models::within;
 use self::order::{Asker, Keep, Refusal};
 pub(crate) use self::repairer::Tally;
 use self::repairer::{Repairer, Tallied};
@@ -89,12 +90,12 @@ pub(crate) struct Saves {
 impl Saves {
     /// Listens for publishers and peers, and starts to look after what `disk` holds.
     ///
-    /// `catalog` must have joined as `me`. `members` gives the members that the node knows at the time.
+    /// The catalog of `models` must have joined as `me`. `members` gives the members that the node knows at the time.
     pub(crate) fn start(
         config: &Config,
         me: NodeId,
         disk: Arc<Disk>,
-        catalog: Catalog,
+        models: Models,
         streams: Streams,
         writers: Rc<Writers>,
         members: impl Fn() -> Vec<Member> + 'static,
@@ -109,10 +110,10 @@ impl Saves {
         // Until the catalog has been read, everything on the disk may matter.
         let blobs = replica_writer.disk.blobs() as u64;
         let counted = BTreeSet::from_iter(replica_writer.disk.placement_groups());
-        let tallied = Tallied { counted, failures: catalog.failures(), ..Tallied::default() };
+        let tallied = Tallied { counted, failures: models.catalog.failures(), ..Tallied::default() };
         let saves = Rc::new(Self {
             replica_writer,
-            models: Models::new(catalog),
+            models,
             writers,
             members: Box::new(members),
             member_changes: watch::Sender::new(()),

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -15,6 +16,8 @@ use tensorkeel_core::weights::{
 use tensorkeel_core::{Error, Member, Result};
 use tensorkeel_protocol::saving::Edit;
 use tokio::time::{Instant, timeout_at};
+
+use crate::jury::Juror;
 
 /// How often a lookup may lose a race before it gives up.
 const RACES: usize = 16;
@@ -30,8 +33,9 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The models of the cluster.
-pub(super) struct Models {
+pub(crate) struct Models {
     pub(super) catalog: Catalog,
+    juror: Rc<Juror>,
     known: RefCell<BTreeMap<ModelName, Known>>,
 }
 
@@ -42,8 +46,8 @@ struct Known {
 }
 
 impl Models {
-    pub(super) fn new(catalog: Catalog) -> Self {
-        Self { catalog, known: RefCell::default() }
+    pub(crate) fn new(catalog: Catalog, juror: Rc<Juror>) -> Self {
+        Self { catalog, juror, known: RefCell::default() }
     }
 
     /// `lost` is awaited only if the request asks for that.
@@ -97,8 +101,7 @@ impl Models {
         let noted = timeout_at(deadline, noting).await;
         noted.map_err(|_| Error::Unconfirmed("no node's disk has noted the change in time".into()))??;
         if matches!(edit, Edit::Alias { .. }) {
-            let told = timeout_at(deadline, self.catalog.consult(Matter::Move(name))).await;
-            told.ok().and_then(Result::ok).ok_or_else(|| {
+            timeout_at(deadline, self.juror.announce_move(&name)).await.map_err(|_| {
                 Error::Unconfirmed(
                     "etcd has the change, but most nodes have not heard of it: start or forget them".into(),
                 )
@@ -127,14 +130,11 @@ impl Models {
             Err(error @ Error::Unavailable(_)) => {
                 let located = self.recall(name, version).ok_or_else(|| error.clone())?;
                 let Located { upload, read_at, .. } = &located;
-                if upload.version != *version {
-                    let alias = Matter::Alias(
-                        name.clone(),
-                        version.clone(),
-                        upload.version.clone(),
-                        read_at.generation,
-                    );
-                    within(by, self.catalog.consult(alias)).await?.map_err(failed)?;
+                let confirm = || self.juror.confirms(name, version, &upload.version, read_at.generation);
+                if upload.version != *version && !within(by, confirm()).await? {
+                    return Err(Error::Unavailable(format!(
+                        "{error}, and the other nodes do not confirm the alias"
+                    )));
                 }
                 tracing::warn!(model = %name, %version, %error, "answered a lookup from memory");
                 Ok(located)

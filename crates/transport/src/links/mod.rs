@@ -148,6 +148,8 @@ pub enum Channel {
     Tenants,
     /// What nodes want of tenants' quotas.
     Shares,
+    /// Moves of aliases, and their confirmation without etcd.
+    Jury,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.
