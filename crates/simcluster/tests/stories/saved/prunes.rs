@@ -197,3 +197,64 @@ fn any_node_prunes_what_was_saved_after_another_had_missed_a_host() {
         Ok(())
     });
 }
+
+/// Version 0 is superseded, and two prunes have spared it only for the dead host 3.
+async fn with_a_spared_version() -> Result<Sim> {
+    let sim = Sim::start(Shape::in_memory(5)).await;
+    sim.lose_power(3);
+    for version in ["0", "1"] {
+        publish(&sim, 0, version, version).await?;
+    }
+    for _ in 0..2 {
+        assert_eq!(prune(&sim, 0).await?, [""; 0]);
+    }
+    Ok(sim)
+}
+
+#[test]
+fn hosts_that_fall_silent_later_do_not_keep_what_they_have_disclaimed_or_never_opened() {
+    story(async || {
+        let sim = with_a_spared_version().await?;
+        let late = sim.add_host().await?;
+        sim.host_ready(late).await?;
+        assert_eq!(load(&sim, late, "1").await?, "1");
+        sim.isolate(late);
+        sim.forget(3).await?;
+
+        assert_eq!(prune(&sim, 0).await?, ["0"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_that_opens_a_spared_version_and_falls_silent_keeps_it() {
+    story(async || {
+        let sim = with_a_spared_version().await?;
+        let late = sim.add_host().await?;
+        sim.host_ready(late).await?;
+        let _open = sim.client(late).weights(MODEL, "0").await?;
+        sim.isolate(late);
+        sim.forget(3).await?;
+
+        for _ in 0..3 {
+            assert_eq!(prune(&sim, 0).await?, [""; 0]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_does_not_open_from_memory_what_prunes_no_longer_keep_for_it() {
+    story(async || {
+        let sim = with_a_spared_version().await?;
+        assert_eq!(load(&sim, 4, "0").await?, "0");
+        sim.rest(1).await;
+        for _ in 0..2 {
+            prune(&sim, 0).await?;
+        }
+        sim.isolate(4);
+
+        assert!(matches!(load(&sim, 4, "0").await, Err(Error::Unavailable(_))));
+        Ok(())
+    });
+}
