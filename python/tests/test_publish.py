@@ -175,6 +175,22 @@ def test_a_prune_spares_the_version_that_a_living_process_has_loaded_last(
     assert trainer.prune("m", keep_last=1) == ["1", "2", "4"]
 
 
+def test_a_process_that_can_no_longer_connect_loads_weights_and_prunes_spare_them(
+    small_cluster: tk.LocalCluster, tmp_path: Path
+) -> None:
+    trainer, socket = small_cluster.connect(0), tmp_path / "socket"
+    for version in "123":
+        trainer.publish("m", version, {"a": version.encode()})
+    socket.symlink_to(small_cluster.socket(1))
+    engine = tk.connect(socket)
+    socket.unlink()
+
+    for version in "12":
+        engine.weights("m", version).release()
+
+    assert trainer.prune("m", keep_last=1) == ["1"]
+
+
 def test_an_interrupted_publish_is_invisible_and_resumes(client: tk.Client, model: str) -> None:
     files = {f"{number}.bin": os.urandom(MIB) for number in range(32)}
 

@@ -1,16 +1,18 @@
 //! The versions that a process serves from copies of its own. It would need them for a restart, so prunes spare them.
 //!
 //! They are told on a connection of their own, which maps no memory and outlasts the process's clients.
+//! A process that can open no more, as after it has dropped its privileges, uses the one that gave it the weights.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{Request, WeightsRequest};
 use tensorkeel_core::weights::{ModelName, VersionName};
 use tokio::sync::watch;
 
+use crate::connection::Connection;
 use crate::weights::RESTART_POLL;
 use crate::wire::Wire;
 use crate::{Result, Weights, handshake};
@@ -37,6 +39,8 @@ struct Claimed {
     last_number: u64,
     loading: BTreeMap<u64, (ModelName, VersionName)>,
     loaded: BTreeMap<ModelName, (u64, VersionName)>,
+    /// The one that gave the weights of the last claim.
+    connection: Weak<Connection>,
 }
 
 impl Claims {
@@ -54,6 +58,7 @@ impl Claims {
         claimed.send_modify(|it| {
             it.last_number += 1;
             number = it.last_number;
+            it.connection = Arc::downgrade(weights.connection());
             it.loading.insert(number, (weights.model().clone(), weights.version().clone()));
         });
         let mut unfinished = Unfinished(Some(Claim { claimed, number }));
@@ -108,21 +113,38 @@ async fn keep_telling(socket: PathBuf, mut claimed: watch::Receiver<Claimed>, to
 }
 
 async fn tell_one_life(socket: &Path, claimed: &mut watch::Receiver<Claimed>, told: &watch::Sender<u64>) {
-    let Ok((socket, welcome, _)) = handshake::hello(socket).await else { return };
-    let Ok((wire, task)) = Wire::start(socket, welcome.protocol) else { return };
-    let tell = async {
-        loop {
-            let (number, versions) = claimed.borrow_and_update().snapshot();
-            let Ok(reply) = wire.call(Request::Weights(WeightsRequest::Claim(versions)), u64::MAX) else {
-                return;
-            };
-            let Ok(Ok(_)) = reply.await else { return };
-            told.send_replace(number);
-            let Ok(()) = claimed.changed().await else { return };
+    let own = handshake::hello(socket).await.ok().and_then(|it| Wire::start(it.0, it.1.protocol).ok());
+    if let Some((wire, task)) = own {
+        tokio::select! {
+            () = tell(&wire, claimed, told) => wire.retire(),
+            _ = task => {}
+        }
+        return;
+    }
+    let Some(borrowed) = claimed.borrow().connection.upgrade() else { return };
+    let end = async {
+        while !borrowed.wire.is_broken() {
+            tokio::time::sleep(RESTART_POLL).await;
         }
     };
     tokio::select! {
-        () = tell => wire.retire(),
-        _ = task => {}
+        () = tell(&borrowed.wire, claimed, told) => {}
+        () = end => return,
+    }
+    // That connection may outlast the claims.
+    if claimed.has_changed().is_err() {
+        drop(borrowed.wire.call(Request::Weights(WeightsRequest::Claim(BTreeSet::new())), u64::MAX));
+    }
+}
+
+async fn tell(wire: &Wire, claimed: &mut watch::Receiver<Claimed>, told: &watch::Sender<u64>) {
+    loop {
+        let (number, versions) = claimed.borrow_and_update().snapshot();
+        let Ok(reply) = wire.call(Request::Weights(WeightsRequest::Claim(versions)), u64::MAX) else {
+            return;
+        };
+        let Ok(Ok(_)) = reply.await else { return };
+        told.send_replace(number);
+        let Ok(()) = claimed.changed().await else { return };
     }
 }

@@ -159,6 +159,10 @@ impl Weights {
         &self.model
     }
 
+    pub(crate) fn connection(&self) -> &Arc<Connection> {
+        &self.pinned.connection
+    }
+
     pub(crate) fn socket(&self) -> &Path {
         self.pinned.client.socket()
     }
