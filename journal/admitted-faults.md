@@ -62,7 +62,7 @@ Each is described as it was then, and some rows overlap.
 | abort-fix-untried-with-ranks | The fix for a client that hangs up during LMCache's load, which ended vLLM, was never run with several ranks or with vLLM's own copy of that connector, so the crash may remain there (suspected) | no bug | It did not happen with two ranks, in 99 aborts at random times and 629 right answers. vLLM's own copy of that connector is not ours, and was not tried |
 | other-connectors-untried-beside-ours | Three bugs gave wrong tokens with LMCache beside our connector under `MultiConnector`, two of them fixed for LMCache alone, and no other connector was tried (suspected) | fixed | It showed with NIXL's. [Journal](bugs/vllm-saves-another-connectors-pages.md) |
 | reset-refused-beside-other-connector | Under `MultiConnector`, another connector's load still makes a reset of the cache return false, and a forced one raise; the limit is vLLM's own | no bug | It showed, in 1 of 16 forced resets without our connector too. The limit is vLLM's own, and the answers stayed right |
-| time-namespace-without-proc | An engine in a time namespace without `/proc` misreads deadlines, so with its clock behind every call expires before it starts | open | `time-namespace-without-proc` |
+| time-namespace-without-proc | An engine in a time namespace without `/proc` misreads deadlines, so with its clock behind every call expires before it starts | fixed | [journal](bugs/time-namespace-without-proc.md) |
 | dead-nodes-arena-stays | After a node restarts, its whole old arena stays allocated while any engine is stopped or has no `/proc`, which doubles the host's memory | open | `dead-nodes-arena-stays` |
 | reloaded-tensor-pins-model | A tensor that an engine keeps from a reload of weights pins that whole model in the node's memory until it is dropped | no bug | By reading: a kept tensor is a view, and a view is promised to keep its pin until it is released. No page promises that a reload copies what the model keeps |
 | late-open-recreates-freed-session | The open of a turn that fell back can land after the session's free, and makes an empty session that stays until eviction overtakes it, so for ever in a cluster that never evicts | fixed | "Keep a turn's late open from bringing a freed session back" |

@@ -7,7 +7,7 @@
 **Cause.** A deadline is an absolute time of `CLOCK_MONOTONIC`, which a time namespace shifts.
 
 **Fix.** Both sides take the offset in `/proc/self/timens_offsets` out. A free [no longer depends on its deadline](cancelled-free-hits-later-session.md) either.
-A process in a time namespace that has no `/proc` still misreads deadlines.
+Without `/proc`, [the offset is measured](time-namespace-without-proc.md).
 
 **Test.** `test_an_engine_with_another_monotonic_clock_keeps_its_deadlines` in `python/tests/test_late_calls.py`. It is skipped where no time namespace can be made.
 

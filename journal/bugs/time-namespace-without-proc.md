@@ -1,9 +1,15 @@
-# An engine in a time namespace without `/proc` can make no call (open)
+# An engine in a time namespace without `/proc` could make no call
 
-**How it shows.** With its monotonic clock 100 s behind and `/proc` hidden, an engine's first call was `Unavailable`: it "expired before the node could start it".
+**How it showed.** With its clock behind, each call had "expired before the node could start it".
 
-**Found by.** It was [an admitted fault](../admitted-faults.md). An independent tester (a model) showed it on real processes.
+**Found by.** An independent tester (a model).
 
-**Cause.** Deadlines travel as times of the machine's clock, and [the offset comes from `/proc`](engine-in-time-namespace.md).
+**Cause.** The client learnt its clock's offset only from `/proc/self/timens_offsets`.
 
-**Test.** `known_issues/time-namespace-without-proc.py`, which is expected to fail. With `/proc`, the same engine appends. No fix was tried.
+**Fix.** The welcome carries the node's clock. The client uses the offset from `/proc` only if that bears it out, and otherwise the one that it has measured. That also covers a node without `/proc`.
+
+**Test.** `test_an_engine_with_another_monotonic_clock_needs_no_proc`, which failed before.
+
+**Cost.** A measured offset ends the node's deadlines early, by the time that the welcome took to be read.
+
+**Wrong guesses.** None.

@@ -96,6 +96,16 @@ def test_an_engine_with_another_monotonic_clock_keeps_its_deadlines(lone_node: t
     subprocess.run([*unshare, "--monotonic=-35", sys.executable, "-c", script], check=True)
 
 
+def test_an_engine_with_another_monotonic_clock_needs_no_proc(lone_node: tk.LocalCluster) -> None:
+    unshare = ["unshare", "--map-root-user", "--mount", "--time", "--monotonic=-35", "--fork"]
+    unshare += ["sh", "-c", 'mount -t tmpfs tmpfs /proc && exec "$@"', "sh"]
+    if subprocess.run([*unshare, "true"], check=False).returncode:
+        pytest.skip("no time namespace can be made here")
+    script = f"import tensorkeel as tk; tk.connect({str(lone_node.socket(0))!r}).status(timeout=30)"
+
+    subprocess.run([*unshare, sys.executable, "-c", script], check=True)
+
+
 def test_an_append_that_is_answered_after_ctrl_c_is_safe_to_repeat(lone_node: tk.LocalCluster) -> None:
     session, contents = lone_node.connect().cache("model").open("agent"), fresh(1)
     lengths = []

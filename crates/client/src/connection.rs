@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tensorkeel_core::engine::{Handle, Request, Response, Welcome, clock_offset_us};
+use tensorkeel_core::engine::{Handle, Request, Response, Welcome};
 use tensorkeel_core::{ClusterId, Error, Result, Stamp};
 use tensorkeel_memory::{Filler, Mapping, Tenancy};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -43,11 +43,11 @@ pub(crate) enum Effect {
 
 impl Connection {
     pub(crate) async fn open(path: &Path, paging: Paging) -> Result<Arc<Self>> {
-        let (socket, welcome, (mapping, filler, tenancy)) = handshake::greet(path, paging).await?;
+        let (socket, welcome, (mapping, filler, tenancy), clock_offset_us) =
+            handshake::greet(path, paging).await?;
         let (wire, task) =
             Wire::start(socket, welcome.protocol).map_err(|error| Error::Unavailable(error.to_string()))?;
-        let this =
-            Arc::new(Self { wire, welcome, mapping, filler, tenancy, clock_offset_us: clock_offset_us() });
+        let this = Arc::new(Self { wire, welcome, mapping, filler, tenancy, clock_offset_us });
         tokio::spawn(Self::reclaim_after(Arc::downgrade(&this), task));
         Ok(this)
     }

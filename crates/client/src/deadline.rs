@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use tensorkeel_core::engine::own_clock_us;
 use tokio::time::Instant;
 
 /// Longer timeouts are cut to this, so that adding one to a clock cannot overflow.
@@ -22,7 +22,7 @@ pub(crate) struct Deadline {
 impl Deadline {
     pub(crate) fn after(timeout: Duration) -> Self {
         let timeout = timeout.min(LONGEST);
-        let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("the clock is not negative");
+        let now = Duration::from_micros(own_clock_us());
         let node = now + timeout - NODE_LEAD.min(timeout / 10);
         Self { at: Instant::now() + timeout, timeout, node_us: node.as_micros() as u64 }
     }

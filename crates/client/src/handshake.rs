@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use tensorkeel_core::engine::{Hello, Welcome, own_directory_name};
+use tensorkeel_core::engine::{Hello, Welcome, offset_from_node_us, own_clock_us, own_directory_name};
 use tensorkeel_core::{Error, Name, NodeId, PROTOCOL_VERSION, Protocol, Protocols, Result, frame};
 use tensorkeel_memory::{Filler, Mapping, Tenancy};
 use tokio::io::{AsyncWriteExt, Interest};
@@ -26,18 +26,22 @@ pub(crate) enum Paging {
 }
 
 /// Connects to the node at `path` and maps its memory. The socket that it returns does not block.
+///
+/// The number is by how many microseconds this process's clock is ahead of that of deadlines.
 pub(crate) async fn greet(
     path: &Path,
     paging: Paging,
-) -> Result<(std::os::unix::net::UnixStream, Welcome, Memory)> {
+) -> Result<(std::os::unix::net::UnixStream, Welcome, Memory, i64)> {
+    let began = own_clock_us();
     let (socket, welcome, descriptors) = hello(path).await?;
+    let clock_offset_us = offset_from_node_us(welcome.clock_us, began..=own_clock_us());
     let memory = tokio::task::spawn_blocking(move || map(descriptors, paging))
         .await
         .map_err(io::Error::from)
         .flatten();
     let memory = memory
         .map_err(|error| Error::Unavailable(format!("cannot map the memory of {}: {error}", welcome.name)))?;
-    Ok((socket, welcome, memory))
+    Ok((socket, welcome, memory, clock_offset_us))
 }
 
 /// The same, but it gives the memory's descriptors and maps nothing.

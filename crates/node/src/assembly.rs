@@ -213,7 +213,13 @@ async fn serve(
         gauges: steering.gauges.clone(),
     };
     spawn_local(engines.serve(
-        Welcome { node: me, name: config.name, protocol: Protocol::NEWEST, cluster: joined.cluster },
+        Welcome {
+            node: me,
+            name: config.name,
+            protocol: Protocol::NEWEST,
+            cluster: joined.cluster,
+            clock_us: 0,
+        },
         Rc::new(Dispatcher {
             key_lists: KeyLists::new(store.memory().arena().usage().capacity_bytes),
             ranks: Ranks::new(turns.sessions.clone(), turns.directory.clone()),

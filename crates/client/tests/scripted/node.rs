@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tempfile::TempDir;
 use tensorkeel_client::{Client, Session};
-use tensorkeel_core::engine::{Answer, Call, Handle, Hello, PinId, Request, Response, View, Welcome};
+use tensorkeel_core::engine::{
+    Answer, Call, Handle, Hello, PinId, Request, Response, View, Welcome, clock_offset_us, own_clock_us,
+};
 use tensorkeel_core::{
     BlockInfo, ClusterId, Incarnation, Key, Name, Namespace, NodeId, NodeKey, Result, Version, frame,
 };
@@ -64,6 +66,7 @@ impl Host {
         let mut bytes = Vec::new();
         frame::encode(
             &Result::<_>::Ok(Welcome {
+                clock_us: own_clock_us().saturating_sub_signed(clock_offset_us()),
                 node: id,
                 name: Name::new("host-0").unwrap(),
                 protocol: Default::default(),

@@ -1,8 +1,27 @@
-//! The clock of an engine's deadlines: the machine's `CLOCK_MONOTONIC`, as it runs outside any time namespace.
+//! The clock of an engine's deadlines: the machine's `CLOCK_MONOTONIC` outside any time namespace, as the node knows it.
 
 use std::fs;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
-/// By how many microseconds this process's `CLOCK_MONOTONIC` is ahead of the machine's.
+use rustix::time::{ClockId, clock_gettime};
+
+/// This process's `CLOCK_MONOTONIC`, in microseconds.
+pub fn own_clock_us() -> u64 {
+    Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("the clock is not negative").as_micros()
+        as u64
+}
+
+/// By how many microseconds this process's clock is ahead of a node's, which was at `node_us` some time `during` its own.
+///
+/// If the kernel does not say so exactly, it errs towards deadlines that end early.
+pub fn offset_from_node_us(node_us: u64, during: RangeInclusive<u64>) -> i64 {
+    let stated = clock_offset_us();
+    let is_borne_out = during.contains(&node_us.saturating_add_signed(stated));
+    if is_borne_out { stated } else { during.end().wrapping_sub(node_us) as i64 }
+}
+
+/// By how many microseconds this process's `CLOCK_MONOTONIC` is ahead of the machine's, or 0 if there is no `/proc`.
 pub fn clock_offset_us() -> i64 {
     // The file describes the namespace of this process's children.
     let [own, of_children] =

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, RdmaStatus};
-pub use clock::clock_offset_us;
+pub use clock::{clock_offset_us, offset_from_node_us, own_clock_us};
 pub use costs::{TurnCost, TurnCosts};
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
@@ -73,7 +73,7 @@ impl Hello {
     pub const MAGIC: [u8; 4] = *b"TKen";
 }
 
-/// The node's acceptance of a connection. Its layout never changes either.
+/// The node's acceptance of a connection. It only ever grows at its end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     /// The node's process.
@@ -84,6 +84,8 @@ pub struct Welcome {
     pub protocol: Protocol,
     /// The node's cluster. Handles and cursors mean nothing in any other.
     pub cluster: ClusterId,
+    /// When this was sent, on the clock of [`Call::deadline_us`].
+    pub clock_us: u64,
 }
 
 /// A request in its envelope.

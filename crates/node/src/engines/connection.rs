@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
-use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{
     Answer, Call, JointRequest, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response,
-    SessionRequest, clock_offset_us,
+    SessionRequest, clock_offset_us, own_clock_us,
 };
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Result};
@@ -210,14 +209,14 @@ fn is_listing(request: &Request) -> bool {
     )
 }
 
+pub(super) static OFFSET_US: LazyLock<i64> = LazyLock::new(clock_offset_us);
+
 /// A call's deadline on the node's clock, unless it has passed.
 fn unexpired(deadline_us: u64) -> Result<Instant> {
-    static OFFSET_US: LazyLock<i64> = LazyLock::new(clock_offset_us);
     let deadline_us = deadline_us.saturating_add_signed(*OFFSET_US);
     // Read first, so that a pause between the two readings can only make the deadline earlier.
     let now = Instant::now();
-    let monotonic = Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("the clock is positive");
-    let left = Duration::from_micros(deadline_us).checked_sub(monotonic);
+    let left = deadline_us.checked_sub(own_clock_us()).map(Duration::from_micros);
     let left =
         left.ok_or_else(|| Error::Unavailable("the call expired before the node could start it".into()))?;
     Ok(now + left)

@@ -6,13 +6,14 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
-use tensorkeel_core::engine::{Hello, Welcome};
+use tensorkeel_core::engine::{Hello, Welcome, own_clock_us};
 use tensorkeel_core::{Error, Protocol, Protocols, Result, frame};
 use tensorkeel_memory::Arena;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
+use super::connection::OFFSET_US;
 use super::process::Process;
 
 /// How long a silent connection may occupy a descriptor.
@@ -26,8 +27,11 @@ pub(super) async fn greet(
     store: &Arena,
 ) -> Result<(Process, Protocol)> {
     let admitted = admit(stream).await;
-    let mut reply = Vec::new();
-    frame::encode(&admitted.as_ref().map(|&(_, protocol)| Welcome { protocol, ..welcome }), &mut reply);
+    let (mut reply, clock_us) = (Vec::new(), own_clock_us().saturating_sub_signed(*OFFSET_US));
+    frame::encode(
+        &admitted.as_ref().map(|&(_, protocol)| Welcome { protocol, clock_us, ..welcome }),
+        &mut reply,
+    );
     let sent = match admitted {
         Ok(_) => send_with(stream, &reply, &store.descriptors()).await,
         Err(_) => stream.write_all(&reply).await,

@@ -52,6 +52,7 @@ impl Node {
                 let node = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
                 spawn_local(engines.serve(
                     Welcome {
+                        clock_us: 0,
                         node,
                         name: Name::new("node").unwrap(),
                         protocol: Default::default(),
