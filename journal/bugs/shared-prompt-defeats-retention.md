@@ -1,18 +1,17 @@
-# A shared prompt defeated a retention
+# A conversation outlasts its retention while others share its prompt
 
-**How it showed.** After ten times its tenant's retention, a finished conversation's private blocks were still served. Other requests had gone on finding its system prompt.
+This is open: `known_issues/shared-prompt-defeats-retention.py` shows it and gives its cause. `put-is-no-use-for-retention` has the same one.
 
-**Found by** an independent tester (a model).
+**Found by.** An independent tester (a model).
 
-**Cause.** A retention was a lifetime of the whole record, and a hit on any of its blocks renewed that.
+**Failed attempt.** The commit "Let a tenant's retention go by the blocks that are used" noted how far each hit by keys reached, and had the directory cut a session behind that. Both scripts passed.
+It was taken back, since an independent tester (a model) showed six new bugs on real processes, the first worse than the old one:
 
-**Fix.** Under a retention, a use by keys counts only for the blocks up to its last one. Each node remembers such uses. When the lifetime ends, the shard's owner asks for them and cuts the record there.
-A put then extends only a chain that it uses to its end, and otherwise branches.
+1. Blocks that were appended at position 128 after such a cut were read at 64. Moves and forks failed. `ExpireAfter` did not set the session's length.
+2. The handle did not count the cut blocks as missed, and its appends raised `ValueError`. A cut needs to supersede the handle, as a truncate by another does.
+3. One conversation that changed hosts added 230 MiB to a node in 1,500 turns, since its uses grew with the square of its puts.
+4. A new retention of 90 s deleted a prompt that was used 5 s before. Uses by keys were noted only under a retention.
+5. SIGTERM of the host that used a prompt forgot those uses.
+6. Other hosts' hits kept a session beyond its own lifetime.
 
-**Tests.** The stories `tenants::a_retention_deletes_what_follows_a_prompt_that_others_find`, `a_retention_deletes_what_follows_a_prompt_although_other_puts_follow_it_too` and `a_retention_cuts_a_session_inside_a_chunk_and_its_next_turn_goes_on_from_there`.
-
-**Cost.** A new command, and more chains under a retention. Until a record has been cut, only the node that has used its prompt knows of that. If that node dies, the prompt may go with the rest.
-
-**What is left.** A chain is cut only between chunks: `known_issues/retention-keeps-a-shared-chunk-whole.py`. Cutting before that chunk would delete blocks that are in use.
-
-**Wrong guesses.** None.
+It also left put blocks whose chunk's first blocks were in use.

@@ -73,7 +73,11 @@ pub(super) fn may_be_down(record: &Record, call: &Call, slot: u32) -> bool {
 
 /// Whether faults may have kept every other host that keeps shards from the caller's.
 pub(super) fn may_be_cut_off(record: &Record, call: &Call) -> bool {
-    let faults = Vec::from_iter(record.faults.iter().filter(|fault| is_recent(fault, call)));
+    // Cut links leave a way around, and so can hide everybody only from a host at one of their ends.
+    let spares_caller = |fault: &Fault| {
+        matches!(fault.kind, FaultKind::CutPair | FaultKind::DeadLinks) && !fault.targets.contains(&call.host)
+    };
+    let faults = Vec::from_iter(record.faults.iter().filter(|it| is_recent(it, call) && !spares_caller(it)));
     let issued = record.tokens.iter().filter(|issue| issue.seen <= call.end);
     let latest = HashMap::from_iter(issued.map(|issue| (*issue.slots.start(), issue)));
     let keepers = latest.values().flat_map(|issue| &issue.group).map(|(host, _)| *host);

@@ -149,9 +149,6 @@ impl Prefixes {
                         lost.clear();
                     } else if !winners.is_empty() {
                         lost.push(KeyId::of(&namespace, blocks[start].key.as_bytes()));
-                        let last = blocks[start + winners.len() - 1].key.as_bytes();
-                        let found = self.store.memory().find_key(&namespace, last, |_, _| 1);
-                        self.sessions.note_hits(found.map(|(chunk, ..)| chunk.id()));
                     }
                     versions.extend(winners);
                     has_stored |= is_stored;
@@ -354,7 +351,6 @@ impl Prefixes {
                     }
                     // A put of the same bytes has brought the chunk back, and it must not be the next to go.
                     sessions.note_put(&chain(head), &before, new);
-                    sessions.note_winners(&chain(head), first_key, winners.len() as u32);
                     return Ok(Some(winners));
                 }
             };

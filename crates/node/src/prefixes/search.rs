@@ -142,7 +142,7 @@ impl Prefixes {
         memory.touch_read(chunks());
         // A tenant's retention would otherwise end the chains of a prefix that is in use.
         let used = if query.namespace.tenant().is_some() { parts.len() } else { 1 };
-        self.sessions.note_hits(chunks().rev().take(used));
+        chunks().rev().take(used).for_each(|chunk| self.sessions.note_hit(chunk));
         let is_shed = is_shed || is_full && memory.is_overloaded();
         if is_full && !is_shed && len < query.keys.len() {
             return Err(Error::Full(format!("there is no room here for more than {len} of these blocks")));

@@ -71,8 +71,7 @@ impl Sessions {
         if self.holdings.with_copy(&session, |copy| copy.handle().incarnation > handle.incarnation)
             != Some(true)
         {
-            self.note_use(&session);
-            self.holdings.refresh(&session, usize::MAX);
+            self.holdings.touch(&session, |_, _| true);
         }
         Ok((self.current(&session, Handle { len, ..handle }), milestone.flatten()))
     }

@@ -41,7 +41,6 @@ impl Sessions {
         deadline: Instant,
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
     ) -> Result<(InUse, Option<u32>)> {
-        let is_whole = self.note_use_by_keys(session, blocks.end);
         let attempt = async || {
             let start = self.look_at(session, |copy| copy?.locate(blocks.start));
             let first_chunk = start.map_or(usize::MAX, |(chunk, _)| chunk);
@@ -50,8 +49,7 @@ impl Sessions {
         };
         let (prefix, ()) = self.following_sources(session, deadline, attempt).await?;
         self.holdings.changed(session);
-        let in_use = if is_whole { prefix.in_use.for_view() } else { prefix.in_use };
-        Ok((in_use, prefix.is_shed.then_some(prefix.blocks)))
+        Ok((prefix.in_use.for_view(), prefix.is_shed.then_some(prefix.blocks)))
     }
 }
 

@@ -74,13 +74,7 @@ impl Sessions {
         let live = chunks.iter().rev().skip(1).map(|chunk| chunk.blocks).sum::<u32>() + block + 1;
         let first_key = next.whole().first_key;
         chunks.retain(|chunk| chunk.first_key != first_key);
-        // A retention frees a chain from its end, so under one a put may follow nothing that it does not use.
-        let may_extend = self.key_uses.retention_of(chain).is_none()
-            || copy.role() == Role::Home && chunks.len() == copy.chunks().len();
-        let predecessor = match Predecessor::of(&chain.namespace, head, copy, live, first_key) {
-            Predecessor::Home(..) | Predecessor::Away(_) if !may_extend => Predecessor::None,
-            other => other,
-        };
+        let predecessor = Predecessor::of(&chain.namespace, head, copy, live, first_key);
         let home = copy.holders().first().filter(|_| copy.role() != Role::Home).map(|holder| holder.node);
         Some(Lineage { predecessor, chunks, chain: Some(chain.clone()), home })
     }
@@ -284,7 +278,7 @@ impl Sessions {
     /// A put has stored `new` in `chain`, after the chunks `before`. Returns the position of its first block there.
     pub(crate) fn note_put(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<u32> {
         let used: HashSet<_> = before.iter().map(|chunk| chunk.id).chain(new.iter().map(Chunk::id)).collect();
-        self.holdings.keep(chain, |_, chunk| used.contains(&chunk.id));
+        self.holdings.touch(chain, |_, chunk| used.contains(&chunk.id));
         self.holdings.with_copy(chain, |copy| {
             let index = copy.chunks().iter().rposition(|held| held.chunk.id == new[0].id())?;
             Some(copy.chunks()[..index].iter().map(|held| held.chunk.blocks).sum())

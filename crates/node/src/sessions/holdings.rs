@@ -260,7 +260,7 @@ impl Holdings {
         };
         if self.copies.borrow_mut().edit(session, touch).is_none() {
             let is_at_home = self.users.borrow().get(session).is_some_and(|it| it.left == Some(incarnation));
-            let usage = Usage { incarnation, ago: Duration::ZERO, is_at_home, blocks: u32::MAX };
+            let usage = Usage { incarnation, ago: Duration::ZERO, is_at_home };
             is_at_home.then(|| self.unreported.keep(now, session, usage, MIN_SLACK));
         }
     }
@@ -285,7 +285,6 @@ impl Holdings {
 
     /// Takes the first `blocks` blocks of the local copy, and starts to fetch those that are not here.
     pub(crate) fn gather(self: &Rc<Self>, session: &SessionId, blocks: u32, purpose: Purpose) -> Gathered {
-        self.copies.borrow_mut().edit(session, |copy| copy.touch(self.clock.now()));
         self.gather_from(session, 0, blocks, purpose)
     }
 
@@ -311,7 +310,7 @@ impl Holdings {
         });
     }
 
-    /// As [`Self::gather`], leaving out the chunks before `first_chunk`. It lengthens no lifetime.
+    /// As [`Self::gather`], leaving out the chunks before `first_chunk`.
     pub(super) fn gather_from(
         self: &Rc<Self>,
         session: &SessionId,
@@ -322,8 +321,7 @@ impl Holdings {
         let (mut gathered, count) =
             (self.fetch(session, blocks, |index, _| index >= first_chunk, purpose, Tiers::All), first_chunk);
         let count = count + gathered.parts.len();
-        self.refresh(session, count);
-        self.keep_on_drives(session);
+        self.touch(session, |index, _| index < count);
         self.with_copy(session, |copy| {
             let striped = copy.chunks().iter().take(count).filter(|held| held.chunk.stripe.is_some());
             self.store.memory().note_read(striped.flat_map(|held| &held.bytes));
@@ -380,11 +378,11 @@ impl Holdings {
         Gathered { start: 0, parts: parts.collect(), sources, in_use: InUse::new(self, session) }
     }
 
-    /// As [`Self::refresh`], for the chunks that are `used`, by index.
-    pub(super) fn keep(&self, session: &SessionId, used: impl Fn(usize, &ChunkRef) -> bool) {
+    /// An engine has used the copy, and in it the chunks that are `used`, by index.
+    pub(super) fn touch(&self, session: &SessionId, used: impl Fn(usize, &ChunkRef) -> bool) {
         self.keep_on_drives(session);
         self.copies.borrow_mut().edit(session, |copy| {
-            copy.refresh(self.clock.now());
+            copy.touch(self.clock.now());
             let chunks = copy.chunks().iter().enumerate().filter(|(index, held)| used(*index, &held.chunk));
             self.store.memory().touch(session, chunks.filter_map(|(_, held)| held.bytes.as_ref()));
         });

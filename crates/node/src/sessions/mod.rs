@@ -15,7 +15,6 @@ mod farewells;
 mod fork;
 mod holdings;
 mod inspection;
-mod key_uses;
 mod moves;
 mod opening;
 mod overlap;
@@ -87,7 +86,6 @@ pub(crate) struct Sessions {
     holdings: Rc<Holdings>,
     doubts: Doubts,
     hints: Hints,
-    key_uses: key_uses::KeyUses,
     opens: opening::Opens,
     owed_links: OwedLinks,
     parts: cuts::Parts,
@@ -139,7 +137,6 @@ impl Sessions {
             holdings,
             doubts,
             hints,
-            key_uses: Default::default(),
             opens: Default::default(),
             owed_links,
             parts,
@@ -405,8 +402,7 @@ impl Sessions {
     ) -> Result<Reply> {
         let lock = self.lock(session, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Read { hold }, Vec::new(), deadline).await?;
-        // Under a retention, only what is then taken from the list is used.
-        if hold && self.key_uses.retention_of(session).is_none() {
+        if hold {
             self.holdings.copies.borrow_mut().edit(session, |copy| copy.touch(self.now()));
         }
         Ok(reply)

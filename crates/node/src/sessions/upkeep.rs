@@ -135,7 +135,6 @@ impl Sessions {
             })
             .await;
             self.report_uses();
-            self.key_uses.forget_old(now);
             // Each is looked at again, since the last of several that share a chunk keeps it.
             crate::directory::walk(emptied, |id| {
                 let standing = |copy: &SessionCopy<_>| {

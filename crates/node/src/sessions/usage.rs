@@ -172,6 +172,15 @@ impl Sessions {
         InUse::new(&self.holdings, session)
     }
 
+    /// An engine has found or put `chunk` by its key. That is a use of its chain, whichever session has used it since.
+    pub(crate) fn note_hit(&self, chunk: ChunkId) {
+        let memory = self.holdings.store.memory();
+        let last = memory.last_user(chunk).filter(|it| it.as_chain().is_some());
+        for chain in last.into_iter().chain(memory.first_chain(chunk)) {
+            self.note_use(&chain);
+        }
+    }
+
     /// Counts towards the lifetime of `session`, if there is a copy here.
     pub(crate) fn note_use(&self, session: &SessionId) {
         self.holdings.keep_on_drives(session);
@@ -186,8 +195,7 @@ impl Sessions {
         }
         let is_its = |copy: &SessionCopy<Cached>| copy.handle().incarnation == question.incarnation;
         let is_home_restarted = question.home.key == self.me.key && question.home != self.me;
-        let start =
-            Usage { incarnation: question.incarnation, ago: now.0, is_at_home: true, blocks: u32::MAX };
+        let start = Usage { incarnation: question.incarnation, ago: now.0, is_at_home: true };
         let uses = [
             holdings.with_copy(id, |copy| copy.usage(now)).flatten(),
             holdings.unreported.of_removed(now, id),
@@ -215,8 +223,7 @@ impl Sessions {
             holdings.copies.borrow_mut().edit(id, |copy| copy.set_owes_hint(true));
         }
         Answer {
-            used_by_keys: self.key_uses.answer(now, question),
-            idle: uses().filter(|it| it.is_of_all(id, question.len)).map(|it| it.ago).min(),
+            idle: uses().map(|it| it.ago).min(),
             is_at_home: has_been_home || uses().any(|it| it.is_at_home),
             is_busy: holdings.is_in_use(id),
             remains,

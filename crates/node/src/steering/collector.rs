@@ -12,7 +12,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, ShardId, Slot};
 use tensorkeel_protocol::idle::{self, Answer, Look, MIN_SLACK, Question, Step};
-use tensorkeel_protocol::state::{Command, SessionOp};
+use tensorkeel_protocol::state::Command;
 use tensorkeel_transport::{Channel, Links};
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
@@ -140,16 +140,7 @@ impl Collector {
         });
         spawn_local(this.clone().make_passes());
         spawn_local(this.clone().begin_looks());
-        spawn_local(this.clone().pass_on_retentions());
         spawn_local(this.send_hints());
-    }
-
-    async fn pass_on_retentions(self: Rc<Self>) {
-        let mut news = self.rules.subscribe();
-        news.mark_changed();
-        while news.changed().await.is_ok() {
-            self.rules.with(|rules| self.sessions.set_retentions(&rules.tenants));
-        }
     }
 
     async fn receive(self: Rc<Self>, message: Message) -> Result<Vec<Answer>> {
@@ -311,11 +302,6 @@ impl Collector {
                 }
                 Step::Free(seen) => {
                     break self.sessions.expire(&look.id, seen, Instant::now() + TIMEOUT).await;
-                }
-                Step::FreeAfter(blocks, seen) => {
-                    let cut = Command::Session(look.id.clone(), SessionOp::ExpireAfter(blocks, seen.into()));
-                    drop(self.directory.commit(look.id.slot(), cut, Instant::now() + TIMEOUT, drop).await);
-                    break false;
                 }
                 Step::Keep => break false,
             };

@@ -242,8 +242,7 @@ impl<B> SessionCopy<B> {
         // The count may be a millisecond too great, and a lifetime must never end sooner for that.
         let ago =
             now.since(self.used) + Duration::from_millis(self.unused_before_ms.saturating_sub(1).into());
-        let usage =
-            Usage { incarnation: self.incarnation, ago, is_at_home: self.has_been_home, blocks: self.len };
+        let usage = Usage { incarnation: self.incarnation, ago, is_at_home: self.has_been_home };
         (self.unused_before_ms < u32::MAX).then_some(usage)
     }
 

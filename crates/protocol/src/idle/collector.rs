@@ -269,10 +269,7 @@ impl Collector {
         let mut watch = Watch { due: None, is_suspected_again: false, ..self.watches.remove(&id)? };
         let mut record = state.session(&id)?.clone();
         let of = Some((record.incarnation, record.used));
-        let is_same = |(it, used)| it == record.incarnation && record.used.is_same_use_as(used);
-        if id.as_chain().is_some() && id.namespace.tenant().is_some() && watch.of.is_some_and(is_same) {
-            watch.of = of;
-        } else if watch.of != of {
+        if watch.of != of {
             let suspect_from = watch.suspect_from.map(|it| it.min(now));
             watch = Watch { of, suspect_from, was_evicted: watch.was_evicted, ..Watch::default() };
         }

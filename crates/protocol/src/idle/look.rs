@@ -12,9 +12,8 @@ use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 use super::collector::Watch;
 use super::{MIN_SLACK, MISSED_FOR, patience, slack};
 use crate::Time;
-use crate::chains::first_own;
 use crate::directory::Topology;
-use crate::state::{Seen, Session, prefix};
+use crate::state::{Seen, Session};
 
 /// A look under way. Follow its steps, beginning with [`Step::AskHolders`], and then give it back to its collector.
 #[derive(Debug, Clone)]
@@ -59,8 +58,6 @@ pub enum Step {
     AskDrivesForInherited(Duration),
     /// Commit the free. That ends the look.
     Free(Seen),
-    /// Commit the free of all but so many blocks. That ends the look.
-    FreeAfter(u32, Seen),
     /// The record stays. That ends the look.
     Keep,
 }
@@ -78,10 +75,6 @@ pub struct Question {
     pub own: Vec<(ChunkId, u32)>,
     /// An inherited chunk does not count if another session has used it within this time.
     pub within: Duration,
-    /// How many blocks it has.
-    pub len: u32,
-    /// For how long they may lie idle.
-    pub lifetime: Option<Duration>,
 }
 
 /// What a holder says.
@@ -95,8 +88,6 @@ pub struct Answer {
     pub is_busy: bool,
     /// What its memory has.
     pub remains: Remains,
-    /// How many of its first blocks have been used there by their keys within that lifetime, under a tenant's retention.
-    pub used_by_keys: u32,
 }
 
 /// What one node's memory has of a session, from least to most.
@@ -132,8 +123,6 @@ impl Look {
             home: self.record.home,
             own: self.own().iter().map(|chunk| (chunk.id, chunk.bytes)).collect(),
             within: self.within(),
-            len: self.record.len,
-            lifetime: self.record.lifetime(),
         }
     }
 
@@ -188,13 +177,6 @@ impl Look {
                     .since(now)
                     .min(slack(self.record.retention));
             }
-            let used = heard().map(|it| it.used_by_keys).max().unwrap_or(0);
-            if wait.is_zero() && self.can_stand_with(used) {
-                if used < self.record.len {
-                    return Step::FreeAfter(used, Seen::unused(&self.record));
-                }
-                wait = slack(self.record.retention);
-            }
             if wait.is_zero() && !homes().any(|it| it.is_busy) {
                 return Step::Free(Seen::unused(&self.record));
             }
@@ -232,13 +214,6 @@ impl Look {
                 Step::Free(Seen::emptied(&self.record))
             }
         }
-    }
-
-    /// Whether the record means anything with only its first `blocks`. A chain is named after the first of its own.
-    fn can_stand_with(&self, blocks: u32) -> bool {
-        let chunks = self.record.chunks.iter();
-        let first = self.id.as_chain().map_or(0, |head| first_own(&self.id.namespace, head, chunks.clone()));
-        prefix(chunks.copied(), blocks).count() > first
     }
 
     /// The drives have been seen to have one of its own chunks. That ends the look.

@@ -187,8 +187,7 @@ fn a_record_is_looked_at_if_its_home_s_death_was_known_before_it_or_a_holder_s_i
         state.sessions().for_each(|(id, record)| collector.visit(&mut pass, &topology, id, record));
         collector.end_pass(pass);
         let Some(mut look) = collector.poll_look(now, (&state, at), &topology) else { return false };
-        let kept =
-            Answer { idle: None, is_at_home: false, is_busy: false, remains: Remains::Kept, used_by_keys: 0 };
+        let kept = Answer { idle: None, is_at_home: false, is_busy: false, remains: Remains::Kept };
         look.holders_answered(now, &[Some(kept)]);
         collector.finish(now, look, false);
         true
@@ -406,8 +405,7 @@ impl World {
             let Shard { state, time, .. } = &self.shards[index];
             let uses = Vec::from_iter(state.sessions().filter_map(|(id, record)| {
                 let (ago, slack) = (now.since(self.used.get(id)?.0), slack(record.retention));
-                let usage =
-                    Usage { incarnation: record.incarnation, ago, is_at_home: true, blocks: record.len };
+                let usage = Usage { incarnation: record.incarnation, ago, is_at_home: true };
                 (ticks % slack.as_secs() == 0 && time.since(record.used) >= ago + slack)
                     .then(|| (id.clone(), usage))
             }));
@@ -441,7 +439,6 @@ impl World {
                 is_freed.then(|| self.require_idle(&look, began));
                 return self.shards[shard].collector.finish(self.now, look, is_freed);
             }
-            Step::FreeAfter(..) => unreachable!("nothing is used by its keys"),
             Step::Keep => return self.shards[shard].collector.finish(self.now, look, false),
         };
         self.shards[shard].looks.push((look, next, began));
@@ -460,7 +457,7 @@ impl World {
             () if !(&self.memory & &ids(look.inherited())).iter().all(is_used) => Remains::Shared,
             () => Remains::Nothing,
         };
-        Answer { idle: idle(&look.id), is_at_home: true, is_busy: false, remains, used_by_keys: 0 }
+        Answer { idle: idle(&look.id), is_at_home: true, is_busy: false, remains }
     }
 
     fn require_idle(&self, look: &Look, began: Time) {

@@ -176,8 +176,6 @@ pub enum SessionOp {
     ///
     /// It creates no session of a name that has been freed lately, since it may have been sent before that.
     OpenKnowing(KnownChunks),
-    /// As `Expire`, but so many of its first blocks have been used by their keys, and stay.
-    ExpireAfter(u32, Box<Seen>),
 }
 
 /// See [`SessionOp::Retain`].
@@ -238,7 +236,6 @@ impl SessionOp {
         match self {
             Self::Append { .. } => verdict == Verdict::Frozen,
             Self::Expire(_)
-            | Self::ExpireAfter(..)
             | Self::Settle(_)
             | Self::Replace(_)
             | Self::AbortMove(_)
@@ -313,7 +310,7 @@ pub struct Notice {
 pub enum Change {
     /// The session was freed.
     Freed,
-    /// Another node has [replaced](SessionOp::Replace) one of its chunks, or its last ones have expired. Only the home is told, and asks for the list.
+    /// Another node has [replaced](SessionOp::Replace) one of its chunks. Only the home is told, and asks for the list.
     Replaced,
     /// The session lives elsewhere.
     Away {

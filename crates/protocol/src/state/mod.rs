@@ -154,7 +154,6 @@ impl ShardState {
                 self.sessions.get(id).is_some_and(|record| *at < record.len)
             }
             SessionOp::Expire(seen) => seen.may_have_blocks(),
-            SessionOp::ExpireAfter(..) => true,
             _ => op.frees(),
         };
         let ends_recovered_list =
@@ -236,7 +235,7 @@ impl ShardState {
         };
         let Some(chain) = id.as_chain() else { return };
         let Some(record) = self.sessions.get(id) else { return self.keys.truncate(chain, 0) };
-        if let Some(SessionOp::Append { at, .. } | SessionOp::ExpireAfter(at, _)) = op {
+        if let Some(SessionOp::Append { at, .. }) = op {
             self.keys.truncate(chain, *at);
         }
         keys.into_iter().for_each(|keys| self.keys.describe(chain, record, keys));

@@ -93,7 +93,7 @@ impl Sessions {
     }
 
     pub(super) fn note_usage(&mut self, now: ShardTime, id: &SessionId, usage: Usage) {
-        if let Some(session) = self.by_id.get_mut(id).filter(|it| usage.is_of_all(id, it.len)) {
+        if let Some(session) = self.by_id.get_mut(id) {
             Arc::make_mut(session).note_usage(now, usage);
         }
     }
@@ -131,8 +131,6 @@ impl Sessions {
         // A chain is used without being opened. A put that has read it may bring an evicted chunk back, and logs nothing more.
         let reads_chain = id.as_chain().is_some() && *op == SessionOp::Read { hold: true };
         if verdict == Verdict::Applied && (op.is_use() || reads_chain) {
-            // A read does not say which blocks it is for. It foils a free under way, but prolongs no retention.
-            let time = if reads_chain && id.namespace.tenant().is_some() { session.used } else { time };
             Arc::make_mut(session).note_use(time);
         }
         if verdict == Verdict::Applied && op.frees() {
@@ -192,11 +190,6 @@ impl Edit<'_> {
             SessionOp::Free(incarnation) if *incarnation == Some(session.incarnation) => self.announce_free(),
             SessionOp::Free(Some(_)) if !Safeguard::FreeNamesIncarnation.is_on() => self.announce_free(),
             SessionOp::Expire(seen) if seen.holds_for(session) => self.announce_free(),
-            SessionOp::ExpireAfter(len, seen) if *len < session.len && seen.is_still_idle(session) => {
-                session.moving = None;
-                (self.notify)(session.home, Change::Replaced);
-                self.truncate(*len)
-            }
             SessionOp::Retain(epoch, it)
                 if (is_home_in(epoch) || it.is_home_dead && session.epoch == *epoch)
                     && session.retained_at <= it.replaces =>
@@ -212,7 +205,6 @@ impl Edit<'_> {
             SessionOp::AbortMove(id) if moving(id).is_some() => session.moving = None,
             SessionOp::Free(_)
             | SessionOp::Expire(_)
-            | SessionOp::ExpireAfter(..)
             | SessionOp::Stands(_)
             | SessionOp::Keeps { .. }
             | SessionOp::Retain(..)

@@ -25,15 +25,6 @@ pub struct Usage {
     pub ago: Duration,
     /// The session is or has been at home on that host. Only such a use prolongs a lifetime.
     pub is_at_home: bool,
-    /// How many blocks that host's copy listed.
-    pub blocks: u32,
-}
-
-impl Usage {
-    /// Whether it counts for all `len` blocks of `id`. A chain may have grown by puts of which that host knows nothing.
-    pub fn is_of_all(&self, id: &SessionId, len: u32) -> bool {
-        self.blocks >= len || id.as_chain().is_none() || id.namespace.tenant().is_none()
-    }
 }
 
 /// One node's uses of sessions in one shard.
@@ -53,11 +44,6 @@ impl ShardTime {
     /// How long after `earlier` this is; zero if it is not.
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
-    }
-
-    /// Whether only reads, which add a microsecond each, can have raised a record's last use from `earlier` to this.
-    pub(crate) fn is_same_use_as(self, earlier: Self) -> bool {
-        self.since(earlier) < Duration::from_millis(500)
     }
 
     fn before(self, span: Duration) -> Self {
@@ -87,11 +73,6 @@ impl Seen {
     /// For a record of which nothing is left.
     pub fn emptied(record: &Session) -> Self {
         Self { holders: Some(record.holders.clone()), ..Self::unused(record) }
-    }
-
-    /// Whether `record` has at most been read since. That goes on all the time while its first blocks are in use.
-    pub(super) fn is_still_idle(&self, record: &Session) -> bool {
-        self.epoch == record.epoch && record.used.is_same_use_as(self.used)
     }
 
     pub(super) fn holds_for(&self, record: &Session) -> bool {
