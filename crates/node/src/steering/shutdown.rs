@@ -134,7 +134,7 @@ impl Shutdown {
             // Whoever writes to a holder has exchanged messages with it.
             let writers = self.members(|it| it.id != self.me && (!is_large || self.links.pulse(it.id) > 0));
             let running = writers.into_iter().filter(|it| !self.ended.borrow().contains(it));
-            let patience = if self.is_whole.get() { STOP_TIMEOUT } else { MAX_SIGNAL_SPREAD };
+            let patience = if self.is_whole.get() { Duration::MAX } else { MAX_SIGNAL_SPREAD };
             _ = timeout(patience, stream::iter(running).for_each_concurrent(MAX_ASKED, outlast)).await;
         }
     }
