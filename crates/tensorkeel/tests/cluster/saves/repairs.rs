@@ -157,7 +157,7 @@ async fn a_copy_that_cannot_be_deleted_is_not_handed_over_again_and_again() -> R
     let (cluster, files, _) = saved_on(3, &["--repair-after=4s", "--scrub-interval=1day"]).await?;
     let dir = files_on(&cluster, 0).first().and_then(|path| path.parent()).context("no files")?.to_owned();
     // Not even root can delete a file as a directory.
-    fs::remove_dir_all(&dir).and_then(|()| fs::write(&dir, ""))?;
+    replace_by_a_file(&cluster, &dir)?;
     let tries = || anyhow::Ok(cluster.log(0)?.matches("cannot delete weights").count());
 
     cluster.connect(0).await?.set_draining(&cluster.name(0), true).await?;
@@ -176,7 +176,7 @@ async fn a_copy_that_cannot_be_deleted_is_scrubbed_at_the_pace_of_its_size() -> 
     // Five seconds' worth of scrubbing.
     client.publish("model", "1", Source::Buffers(vec![("shard".into(), vec![7; 80 << 20].into())])).await?;
     let dir = files_on(&cluster, 0).first().and_then(|path| path.parent()).context("no files")?.to_owned();
-    fs::remove_dir_all(&dir).and_then(|()| fs::write(&dir, ""))?;
+    replace_by_a_file(&cluster, &dir)?;
     let tries = || anyhow::Ok(cluster.log(0)?.matches("cannot delete weights").count() as u64);
     client.set_draining(&cluster.name(0), true).await?;
     until("it has tried", async || Ok(tries()? > 0)).await?;
@@ -227,4 +227,14 @@ async fn loads_that_wait_for_a_shard_that_is_damaged_everywhere_hold_up_no_other
             .await?;
     }
     Ok(())
+}
+
+/// In one step, since host 0 mends a folder that it finds half deleted.
+fn replace_by_a_file(cluster: &LocalCluster, dir: &std::path::Path) -> Result<()> {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+    let aside = cluster.data_dir(0)?.join("aside");
+    fs::write(&aside, "")?;
+    renameat_with(CWD, &aside, CWD, dir, RenameFlags::EXCHANGE)?;
+    Ok(fs::remove_dir_all(aside)?)
 }
