@@ -72,11 +72,11 @@ Each is described as it was then, and some rows overlap.
 | slow-drive-is-missed | Blocks that are only on a slow drive are missed if the read takes over 10 s, whatever the caller's timeout | open | `slow-drive-is-missed` |
 | sigterm-misses-by-keys | Short of processor time, a search by keys during a SIGTERM misses blocks that exist; two likely causes are fixed, and neither is proved | open | `snug-drives-miss-after-a-drain` |
 | deposed-host-gets-no-relay | If packets between a host and most others are dropped, it loses its shards, and readers then give up on it before a relay is sought (7 of 30 reads missed) although a third host reaches both | open | `deposed-host-gets-no-relay` |
-| overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | open | `overlapped-put-is-missed-at-first` |
+| overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | fixed | "Have puts and turns notice what other chains and sessions hold" |
 | resolve-loses-moving-session | A resolve misses a session that moves more than three times during it, and by keys after one move if many hosts are indexed at that key | not yet tried |  |
 | slow-handover-makes-turns-fall-back | One call to etcd that takes most of a second during a planned handover makes turns fall back; three simulated runs with that verdict were not traced | not yet tried |  |
 | two-host-stop-outruns-copies | On two hosts, a SIGTERM before the other is ready waits only 20 s for the copies that it owes, and the rest is missed while it is away | no bug | By reading: 0.1.0's docs/policies.md gives the 20 s. Then and today, a stop without a miss is promised only if the others answer and the handover takes under 25 s |
-| turn-misses-other-sessions | A turn whose session has some of its keys misses up to a fifth of its prompt although another session has those blocks | open | `turn-misses-other-sessions` |
+| turn-misses-other-sessions | A turn whose session has some of its keys misses up to a fifth of its prompt although another session has those blocks | open | `turn-misses-a-slow-hosts-session` |
 | forks-of-cut-parent-miss-a-chunk | If a parent is freed or truncated and its forks are on over four hosts, a search that ends within what they inherited can miss up to 63 blocks | open | `forks-of-cut-parent-miss-a-chunk` |
 | same-keys-on-disk-hide-a-version | A search by `versions` may miss where over three sessions on disk have the same keys with other bytes, and any search may while their manifests take over 0.2 s | open | `same-keys-on-disk-hide-a-version`. Slow manifests were not tried |
 | search-short-for-five-seconds | Where a session's first keys were also put, `prefix_len` and `resolve` may be short for five seconds after a lookup in vain | no bug | By reading: the semantics give these five seconds, in 0.1.0 and today. The result is a miss |
@@ -136,9 +136,9 @@ Each is described as it was then, and some rows overlap.
 | fault | what was admitted | state | test, fix or reason |
 |---|---|---|---|
 | freed-blocks-may-come-back | Then: "What was freed or truncated does not come back"; a lost shard's sessions "are lost". Since: "Blocks that were freed, cut or dropped just before the loss may be among them", and turns and puts adopt them. promises.md has no exception for adopted blocks, and no longer says "truncated" | fixed | "Keep gone what was removed or erased, whichever members are lost" |
-| free-takes-part-of-a-shared-put | Then: A free "leaves all of a put's blocks if a put for another session, or for none, has named any of their keys", unless that put began in their middle. Since: It "removes no key" that the other named. The rest may go if the other "began at another key, and was expected, had one block, or came within a second" | open | `free-removes-overlapped-put` |
-| put-is-not-found-at-once | Then: "A key is found from any host as soon as `put` returns". Since: Adds: "If a session or a put that began earlier has its first keys too, its later ones may be missed for a second" | open | `overlapped-put-is-missed-at-first` |
-| turn-skips-other-sessions | Then: No such limit; not looking there was a known issue. Since: A turn looks in other sessions "only if it would otherwise miss a fifth of them", for 100 ms | open | `turn-misses-other-sessions` |
+| free-takes-part-of-a-shared-put | Then: A free "leaves all of a put's blocks if a put for another session, or for none, has named any of their keys", unless that put began in their middle. Since: It "removes no key" that the other named. The rest may go if the other "began at another key, and was expected, had one block, or came within a second" | fixed | "Have puts and turns notice what other chains and sessions hold" |
+| put-is-not-found-at-once | Then: "A key is found from any host as soon as `put` returns". Since: Adds: "If a session or a put that began earlier has its first keys too, its later ones may be missed for a second" | fixed | "Have puts and turns notice what other chains and sessions hold" |
+| turn-skips-other-sessions | Then: No such limit; not looking there was a known issue. Since: A turn looks in other sessions "only if it would otherwise miss a fifth of them", for 100 ms | open | `turn-misses-a-slow-hosts-session` |
 | etcd-rollback-is-assumed-away | Then: Assumed only that etcd and the disks "are not all rolled back to an earlier moment together". Since: Assumes that "etcd keeps what it has acknowledged". A rollback is refused only once a witness asks, and its disk must not be *lost* with etcd | open | `etcd-rollback-without-witness` |
 | rollback-witness-expires | Then: No limit in the promise. Since: "A note counts for at least two hours and 1,024 starts of nodes" | not yet tried |  |
 | cut-blocks-need-room | Then: Freed and truncated blocks are discarded "beginning within two minutes"; the exception was a known issue. Since: Cut blocks "take up to a minute more, and need room to copy the rest, in memory and with its parity on the drives" | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
@@ -208,7 +208,7 @@ Each is described as it was then, and some rows overlap.
 | Erasure from drives | tenants.md: done in two minutes. But semantics.md: begun by then. promises.md: a best effort | fixed | "Delete the cache's files in directories that it has left" |
 | Freed blocks that come back | semantics.md: recovered lists are the one exception. But promises.md, policies.md, tenants.md: cut-off nodes too | open | `hosts_that_are_cut_off_together_mark_what_they_serve_after_a_drop` |
 | When a session is freed | semantics.md: only in three cases. But tenants.md: retention deletes even pinned ones | no bug | By reading, the page was wrong: docs/semantics.md left out a tenant's retention, which the operator asks for, and now has it |
-| Finding a put key | semantics.md: at once, with exceptions. But promises.md: a best effort, with fewer | open | `overlapped-put-is-missed-at-first` |
+| Finding a put key | semantics.md: at once, with exceptions. But promises.md: a best effort, with fewer | fixed | "Have puts and turns notice what other chains and sessions hold" |
 | Pinned sessions on full drives | disks.md: they stay. But policies.md: only at their home | no bug | By reading, both hold: docs/policies.md speaks of memory. `a_full_disk_evicts_the_idlest_session_from_its_tail_and_spares_a_pinned_one` tests the drives |
 | Time to allow after SIGTERM | turnover.md: 30 s. But weights.md: ten minutes | no bug | By reading, the page was wrong: 30 s are for sessions, and the time for weights comes on top. docs/turnover.md now says so |
 | A takeover | runbook.md: half a second. But overload.md, semantics.md: longer | no bug | By reading, the page was wrong: half a second is usual, and slowness breaks no promise. Large shards have their own known issues |

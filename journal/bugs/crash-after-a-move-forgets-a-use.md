@@ -7,7 +7,7 @@
 **Cause.** A former home reported its last use at its next pass, about a second after the move.
 
 **Fix.** Before it acknowledges a move, the target has the former home commit its last use. That holds for sessions with a lifetime or a tenant.
-A former home that dies or is cut off during the move still takes its unreported use with it, as in `lifetime-frees-session-in-use`.
+If the former home is silent, [the move counts as a use](lifetime-frees-session-in-use.md).
 
 **Test.** The story `retention::a_use_outlasts_a_host_that_is_killed_as_a_move_returns`.
 

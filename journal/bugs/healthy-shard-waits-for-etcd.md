@@ -19,3 +19,5 @@ So no fix exists while a write commits in one configuration, and etcd alone issu
 
 **What would.** Each write in the gap would have to commit in both groups, under no token, so that it is in the cut of whichever swap lands. That is joint consensus: sealed replicas would accept entries again,
 and requests, checkpoints and recoveries would all need a second case. It would change the rule on which promise 3 rests, to mend an outage that must begin within milliseconds of a handover.
+
+**A second reading** looked for a way to serve only reads in the gap. The sealed group cannot confirm one either: if a swap has landed, its new group may have acknowledged a free.

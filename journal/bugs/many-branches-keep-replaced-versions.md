@@ -12,4 +12,4 @@
 
 **Cost.** A node asks about all chunks that it has only through branches every 3 s, up to about 50,000 a second.
 
-**Wrong guesses.** A put was also made to fetch from the branches to which hints lead, before it replaced a chunk. A story still saw two versions, for a reason that was not traced, so that was taken out. The earlier version is still served until the next round: `put-passes-over-a-branch`.
+**Wrong guesses.** A put was also made to fetch from the branches to which hints lead, before it replaced a chunk. A story still saw two versions, for a reason that was not traced, so that was taken out. That had [a fix of its own](put-passes-over-a-branch.md).

@@ -19,3 +19,5 @@ A second version did so only if the others refused connections, and a firewall's
 **Why no fix is safe.** The survivor cannot tell a dead backup from one that is paused or behind a firewall. To answer, it must leave that backup's group, and acknowledge writes that the backup lacks.
 Their only other place is the drained host. But the operator has been told that this is safe to stop, and that word cannot be taken back. So each such write would rest on the survivor alone, and its crash would lose the shard.
 Both attempts failed in just this way. Three hosts of which one is drained are two hosts. `forget` the drained one, once it is stopped, to accept the risk that a cluster of two takes.
+
+**A second reading** found no gap in this. To keep the drained host as a third backup from the start would not help: after its stop, a write that only it and the owner have rests on the owner alone.

@@ -19,7 +19,7 @@ Doing so for every put that follows nothing had been turned down, since each con
 
 **Tests.** `a_put_that_begins_within_another_is_found_at_once`, and `a_put_that_follows_its_miss_waits_for_no_owner_of_its_later_keys` for the cost.
 
-## What stays, and why
+## What stayed, and why
 
 An expected put can still be overlapped by a writer that comes between its miss and its commit, or just before. Its later keys are then missed for up to a second. The promise now says so.
 
@@ -28,3 +28,5 @@ If a put tells the owner of every *n*th key, each search must ask about the last
 
 Two complete fixes were weighed and not built. Direct hints for every put are [126,000 messages a second](../chains.md#where-hints-are-kept) at Harbor.
 A search could look up the keys with the least hashes among the last 64 that it has passed, and a put announce its own such keys at once. That adds about four lookups and three messages to every turn, and makes a popular prompt's owners hot.
+
+The first of them [was built later](free-removes-overlapped-put.md), at that cost.

@@ -14,7 +14,7 @@ The rule that a shard recovered nothing of a tenant that had ever been erased is
 `acknowledging_a_free_that_one_backup_lacks` turns the rule off, and the simulator's random runs must notice.
 
 **Cost.**
-- While a backup and etcd are both down, a removal is `Unconfirmed`, later calls about that session wait, and its turns fall back. That includes a hybrid's turns, which replace its state. The node then refuses further removals in that shard, also a put that would replace lost blocks. That is listed as `dead-hosts-keys-cannot-be-put-again`.
+- While a backup and etcd are both down, a removal is `Unconfirmed`, later calls about that session wait, and its turns fall back. That includes a hybrid's turns, which replace its state. The node then refuses further removals in that shard, also a put that would replace lost blocks. That was [mended in part](dead-hosts-keys-cannot-be-put-again.md).
 - With etcd, a removal waits for the slower backup, for the replacement of a silent one (about half a second), and for a new backup of a large shard to copy it.
 - A drop takes one more commit in each shard.
 - Eight tests freed a session while etcd was paused and one of its backups happened to be the silent host. They now silence a host outside that group, with the same assertions. Four tests that expected such a removal to succeed now expect `Unconfirmed`.

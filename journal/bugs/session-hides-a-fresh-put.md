@@ -10,6 +10,6 @@
 That cured a plain `resolve`, but another tester showed that it did not cure a turn's. It also made hits in a host's own session wait for a paused host that had put the same keys, on every call. That is worse than a second of misses.
 
 **Fix.** The writer's side was the cheap one. A writer that had resolved first would have found the session, and begun after it. So this put is [blind](overlapping-put-not-found-at-once.md#puts-that-say-nothing-of-what-they-follow), and now sends its hints at once.
-A session that appends those keys just after the writer's miss [can still hide it](overlapping-put-not-found-at-once.md#what-stays-and-why).
+A session that appends those keys just after the writer's miss [can still hide it](overlapping-put-not-found-at-once.md#what-stayed-and-why).
 
 **Test.** `a_put_whose_first_keys_a_session_has_is_found_at_once`.

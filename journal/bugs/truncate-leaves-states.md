@@ -19,4 +19,4 @@ A hit on a milestone takes two reads instead of one, because one answer no longe
 **Tests.** The stories `a_truncate_takes_the_states_behind_it_and_no_others` and `more_state_than_blocks_is_refused`.
 
 **Two sessions with one milestone.** It belonged to neither, as with any put for two sessions, and so outlived both frees. It now stays with the first (`a_milestone_that_two_sessions_have_made_goes_with_the_first`).
-The second loses it with that one's free, as a fork does, and after a crash steps back further. A list of sessions in each chain would avoid that, but every hit would ask all of their shards. That was not built.
+The second loses it with that one's free, as a fork does, and after a crash steps back further. A list of sessions in each chain would avoid that, but every hit would ask all of their shards. It now gets [a chain of its own](shared-milestone-goes-with-first.md).

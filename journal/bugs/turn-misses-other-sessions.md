@@ -30,3 +30,11 @@ By the table it then costs at most 25 µs for each block that the engine would o
 **Tests.** `a_turn_goes_on_through_another_session`, and `a_silent_host_with_the_same_prompt_delays_only_turns_that_miss_much_and_those_briefly`.
 
 **Cost.** A turn can still miss under a fifth of its prompt that another session has. Early turns, which add much to little, make one more call, and wait 100 ms for a silent host with the same prompt.
+
+## The last fifth
+
+**Fix.** Every turn that lacks a key now makes that search. If it has over four fifths of its keys, its node looks through its own sessions in full, and gives other hosts 15 ms.
+
+**Test.** `a_turn_that_has_nearly_all_of_its_keys_finds_the_rest_in_another_session`.
+
+**Cost.** Ordinary turns pay what the table shows, and 15 ms beside a silent host with the same prompt. That was not measured again. A host that answers later is still passed over: `turn-misses-a-slow-hosts-session`.

@@ -24,7 +24,7 @@ class Turn(TurnHandle):
         """The longest prefix of ``keys`` that can be had, pinned in local memory.
 
         It comes from the session, as far as that has these keys, and then from whatever else has them.
-        Other sessions are searched only if at least a fifth of the keys would otherwise be missed.
+        Blocks that the session lists and has lost are taken from elsewhere only in the same versions.
         With ``at_least`` it may return once that many are local. For the rest, repeat the call.
         """
         return Blocks(self._native.resolve(keys, at_least, verify, timeout).wait())

@@ -231,6 +231,16 @@ impl Session {
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
 
+    /// How many of `blocks` are sure to be the session's own from position `at` on, or lie beyond its end.
+    pub(crate) async fn agreeing(&self, at: u32, blocks: &Blocks) -> Result<u32> {
+        let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
+        let connection = self.client.connection(deadline).await?;
+        let (handle, _) = self.as_landed(&connection, deadline).await?;
+        let versions = blocks.iter().map(|block| block.version()).collect();
+        let request = Request::Session(SessionRequest::Agreeing { session, handle, at, versions });
+        answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
+    }
+
     /// Any change, for a caller that can be interrupted after it. The handle advances only once that has accepted it.
     pub async fn commit(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Committed> {
         self.client.check_state(blocks.len())?;

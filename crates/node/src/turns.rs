@@ -89,6 +89,9 @@ impl Turns {
                     .map(Response::Count)
                     .map_err(|_| Error::Unavailable(format!("no holder of {session} answered")))
             }
+            SessionRequest::Agreeing { session, handle, at, versions } => {
+                Ok(Response::Count(sessions.agreeing(&session, &handle, at, &versions)))
+            }
             SessionRequest::Read(session, limit) => {
                 sessions.read(engine, &session, purpose(limit), deadline).await.map(Response::View)
             }

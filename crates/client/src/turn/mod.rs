@@ -215,7 +215,7 @@ impl Turn {
     /// The longest prefix of `prompt` that can be had, pinned in local memory.
     ///
     /// It comes from the session, as far as that agrees with the prompt, and then from whatever has those keys.
-    /// Other sessions are searched only if at least a fifth of the prompt would otherwise be missed.
+    /// Blocks that the session lists and has lost are taken from elsewhere only in the same versions.
     pub async fn resolve(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         self.resolve_early(prompt, u32::MAX).await
     }
@@ -289,7 +289,10 @@ impl Turn {
         let end = {
             let state = self.state.lock();
             let has_any = state.by_keys.iter().flat_map(|(_, found)| found).any(|batch| !batch.is_empty());
-            state.end.clone().filter(|_| has_any)
+            // It lists those that it had lost already, and an append would cut off what follows them.
+            let is_listed =
+                |end| !state.has_diverged && state.session.as_ref().is_some_and(|it| end < it.len());
+            state.end.clone().filter(|(end, _)| has_any && !is_listed(*end))
         };
         if let Some((at, _)) = end {
             self.with_state(0).append(at, Vec::new()).await?;
@@ -304,7 +307,13 @@ impl Turn {
         listed: Blocks,
         prompt: &(impl Prompt + ?Sized),
     ) -> Result<(Blocks, Option<(u32, Vec<Blocks>)>)> {
-        let Some(from) = self.switch_to_keys(&listed, prompt) else { return Ok((listed, None)) };
+        let Some(from) = self.switch_to_keys(&listed, prompt) else {
+            let from = listed.len();
+            return Ok(match self.resolve_lost(&listed, prompt, from).await {
+                Some(lost) => (listed.joined(from, &lost), Some((from, vec![lost]))),
+                None => (listed, None),
+            });
+        };
         match Box::pin(self.resolve_keys(prompt, from, 0)).await {
             Ok(rest) => {
                 let found = listed.joined(from, &rest);
@@ -461,7 +470,7 @@ impl fmt::Debug for Turn {
     }
 }
 
-/// Whether keys may find what follows a session's blocks. After a miss they would lead back to the holders that have failed.
+/// Whether keys may find what follows a session's blocks. After a miss, not every version will do.
 fn is_exhausted(listed: &Blocks) -> bool {
     listed.stale() && !listed.shed() || listed.arriving() + listed.missed() == 0
 }

@@ -1,7 +1,7 @@
-//! Looks in other sessions for what a turn's own does not have.
+//! Looks in other sessions for what a turn's own does not have, and anywhere for what it has lost.
 //!
 //! Sessions are found only from their first key, so that search sends the whole prompt, and asks other hosts. Nearly every
-//! turn ends with keys that nobody has yet. So only a turn that would miss much makes it, and it first only counts, briefly.
+//! turn ends with keys that nobody has yet. So a turn first only counts, briefly.
 
 use std::time::Duration;
 
@@ -10,16 +10,13 @@ use tokio::time::Instant;
 use super::{Prompt, Turn, stretch};
 use crate::Blocks;
 
-/// A turn looks only if it has found at most this many blocks for each that it would miss.
-const FOUND_PER_MISSED: u32 = 4;
 /// How long hosts that may have nothing to do with the turn can keep it waiting.
 const COUNT_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Turn {
-    /// How many blocks of `prompt` can be had, if that is more than have been `found` and is worth asking.
+    /// How many blocks of `prompt` can be had, if that is more than have been `found`.
     pub(super) async fn count_in_others(&self, prompt: &(impl Prompt + ?Sized), found: u32) -> Option<u32> {
-        if self.fell_back() || found > prompt.blocks().saturating_sub(found).saturating_mul(FOUND_PER_MISSED)
-        {
+        if self.fell_back() || found >= prompt.blocks() {
             return None;
         }
         let left = self.cache.client.deadline().at.saturating_duration_since(Instant::now());
@@ -39,5 +36,21 @@ impl Turn {
         self.count_in_others(prompt, found).await?;
         let all = Box::pin(self.resolve_keys(prompt, 0, found)).await.ok()?;
         (all.len() > found).then(|| all.after(found))
+    }
+
+    /// The blocks of `prompt` from position `from` on, if `listed` says that the session has lost those.
+    ///
+    /// Keys find any version, and where a session lists a block a turn must give that very one.
+    pub(super) async fn resolve_lost(
+        &self,
+        listed: &Blocks,
+        prompt: &(impl Prompt + ?Sized),
+        from: u32,
+    ) -> Option<Blocks> {
+        let has_lost = listed.missed() > 0 && listed.arriving() == 0 && !listed.shed();
+        let session = has_lost.then(|| self.session())??;
+        let found = Box::pin(self.resolve_in_others(prompt, from)).await?;
+        let count = Box::pin(session.agreeing(from, &found)).await.ok().filter(|count| *count > 0)?;
+        Some(found.cut(count, found.missed() + found.len() - count, 0, false))
     }
 }

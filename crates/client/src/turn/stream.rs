@@ -25,7 +25,7 @@ enum Source {
     Copies,
     /// If the session has given blocks, also an empty batch with which to end if there is no room for more.
     Keys(Stream, Option<Blocks>),
-    /// The last batch, which is from another session.
+    /// The last batch, which is from another session or was lost.
     Other(Blocks),
     Ended,
 }
@@ -76,7 +76,16 @@ impl TurnStream {
                 };
                 let Some(listed) = listed else { return Ok(None) };
                 self.source = Source::Session(stream);
-                self.agreeing_part(&listed)?
+                let part = self.agreeing_part(&listed)?;
+                let call = self.turn.with_timeout(left.saturating_sub(began.elapsed())).for_one_call();
+                match call.resolve_lost(&part, &self.keys, self.given + part.len()).await {
+                    Some(lost) => {
+                        let batch = part.cut(part.len(), 0, lost.len(), false);
+                        self.source = Source::Other(lost);
+                        batch
+                    }
+                    None => part,
+                }
             }
             Source::Copies => {
                 let listed = self.turn.resolve_stale(&self.keys).await?;

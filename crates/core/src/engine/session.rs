@@ -86,6 +86,17 @@ pub enum SessionRequest {
     Prepare(SessionId, Name),
     /// Answers what an append over listed blocks could do without. It waits for the session's earlier changes.
     Overlap(Outline),
+    /// Answers how many of these versions may follow a handle's first blocks: it is sure to list them there, or has ended.
+    Agreeing {
+        /// The session.
+        session: SessionId,
+        /// Which of its epochs.
+        handle: Handle,
+        /// The position of the first version.
+        at: u32,
+        /// Those of consecutive blocks.
+        versions: Vec<Version>,
+    },
 }
 
 impl SessionRequest {
@@ -108,6 +119,7 @@ impl SessionRequest {
             | Self::Stream { session, .. }
             | Self::Next(session, _)
             | Self::PrefixLen { session, .. }
+            | Self::Agreeing { session, .. }
             | Self::Read(session, _)
             | Self::Free(session, _)
             | Self::Home(session)

@@ -1,18 +1,19 @@
-//! Gives up the chunks that chains have inherited, once their keys have been stored again.
+//! Keeps the chunks that chains have inherited from being served beside another version of their keys.
 //!
-//! A put that replaces a chunk tells the holders of the chunk's own chain, and knows of no heir. So a node that has a chunk
-//! only through an heir asks who owns its key: as soon as that is so, and again from time to time. A search asks before it fetches one.
+//! A put asks the holders of a chunk's own chain before it replaces that, and knows of no heir. So a node that has a chunk
+//! only through an heir asks who owns its key: as soon as that is so, and again from time to time. If that chain lists the
+//! chunk, the node becomes one of its holders. If it has another, the node gives its own up. A search asks before it fetches one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyHash, KeyId, Namespace, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyHash, KeyId, Namespace, NodeId, SessionId};
 use tensorkeel_protocol::chains::first_own;
-use tensorkeel_protocol::state::Session;
+use tensorkeel_protocol::state::{Command, Session, SessionOp, prefix};
 use tokio::time::{Instant, sleep};
 
 use super::Prefixes;
@@ -56,7 +57,12 @@ impl Prefixes {
             tokio::task::consume_budget().await;
         }
         for (namespace, (heirs, chunks)) in by_namespace {
-            let doubted = self.doubted(&namespace, &Vec::from_iter(chunks.into_values())).await;
+            let (owned, unheld) = self.survey(&namespace, &Vec::from_iter(chunks.values().copied())).await;
+            let is_here = |id| chunks.get(id).is_some_and(|it| self.store.may_have(it.id, it.bytes));
+            let heads =
+                BTreeSet::from_iter(unheld.iter().filter(|(_, id)| is_here(id)).map(|(head, _)| *head));
+            stream::iter(heads).for_each_concurrent(AT_ONCE, |head| self.hold(&namespace, head)).await;
+            let doubted = displaced(&Vec::from_iter(chunks.into_values()), &owned);
             if doubted.is_empty() {
                 continue;
             }
@@ -71,9 +77,20 @@ impl Prefixes {
         }
     }
 
-    /// Those of `chunks` that seem [replaced](Self::replaced), by the word of the owners that answer.
-    async fn doubted(&self, namespace: &Namespace, chunks: &[ChunkRef]) -> HashSet<ChunkId> {
-        let (mut owned, mut asked) = (Owned::default(), HashSet::default());
+    /// Becomes a holder of the chain `head`. That needs no copy, since a chunk is asked for by its id.
+    async fn hold(&self, namespace: &Namespace, head: KeyId) {
+        let chain = SessionId::chain(namespace, head);
+        let (slot, hold) = (chain.slot(), Command::Session(chain, SessionOp::Read { hold: true }));
+        if !self.directory.is_down(slot) {
+            drop(self.directory.commit(slot, hold, Instant::now() + TIMEOUT, drop).await);
+        }
+    }
+
+    /// What the chains of the keys of `chunks` have, and for which of that they would not ask this node.
+    ///
+    /// It is the word of the owners that answer.
+    async fn survey(&self, namespace: &Namespace, chunks: &[ChunkRef]) -> (Owned, Vec<(KeyId, ChunkId)>) {
+        let (mut owned, mut unheld, mut asked) = (Owned::default(), Vec::new(), HashSet::default());
         for batch in chunks.chunks(MAX_LOOKUP_KEYS) {
             let listings = self.look_up(namespace, &first_keys(namespace, batch)).await;
             let mut by_owner = BTreeMap::<_, Vec<_>>::new();
@@ -88,7 +105,8 @@ impl Prefixes {
             };
             let mut count = batch.len();
             for answer in join_all(by_owner.into_iter().map(ask)).await {
-                if let Ok(Answer::OwnChunks(own)) = answer {
+                if let Ok(Answer::OwnChunks(own, not_held)) = answer {
+                    unheld.extend(not_held);
                     count += own.len();
                     owned.extend(own);
                 }
@@ -97,17 +115,26 @@ impl Prefixes {
                 sleep(PAUSE_PER_CHUNK * count as u32).await;
             }
         }
-        displaced(chunks, &owned)
+        (owned, unheld)
     }
 
     /// The answer to [`Question::OwnChunks`].
-    pub(super) fn own_chunks_here(&self, namespace: &Namespace, heads: &[KeyId]) -> Vec<(KeyHash, ChunkId)> {
-        let machine = self.directory.machine();
-        let own = heads.iter().filter_map(|&head| {
+    pub(super) fn own_chunks_here(&self, asker: NodeId, namespace: &Namespace, heads: &[KeyId]) -> Answer {
+        let (machine, mut own, mut unheld) = (self.directory.machine(), Vec::new(), Vec::new());
+        for &head in heads {
             let chain = SessionId::chain(namespace, head);
-            Some(own_chunks(namespace, head, machine.state_at(chain.slot())?.session(&chain)?))
-        });
-        own.flatten().collect()
+            let Some(record) = machine.state_at(chain.slot()).and_then(|it| it.session(&chain)) else {
+                continue;
+            };
+            own.extend(own_chunks(namespace, head, record));
+            if record.home != asker {
+                let blocks = record.holders.iter().find(|it| it.node == asker).map_or(0, |it| it.blocks);
+                let held = prefix(record.chunks.iter().copied(), blocks).count();
+                let first = held.max(first_own(namespace, head, record.chunks.iter()));
+                unheld.extend(record.chunks[first..].iter().map(|it| (head, it.id)));
+            }
+        }
+        Answer::OwnChunks(own, unheld)
     }
 
     /// Those of `chunks` that the owners of their keys no longer list, and have others for. `None` if some do not answer.

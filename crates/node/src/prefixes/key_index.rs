@@ -4,7 +4,7 @@
 //! conversation that moves changes none. A wrong one costs a read of the directory, and a lost one a miss.
 //!
 //! The owner of a key's shard keeps its hints, so one lookup tells all about the key. This is that owner's side. Two
-//! shortcuts only make hints come sooner: a writer *announces* those that cannot wait for the next round, and a node
+//! shortcuts only make hints come sooner: a writer *announces* those of its put, and a node
 //! that is asked to take a shard *copies* its hints first.
 
 use std::cell::RefCell;
@@ -37,8 +37,6 @@ const MAX_DELIVERIES: usize = 1024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long after its last page a copy is kept up to date. By then the shard has changed hands and every publisher knows.
 const COPY_LIFETIME: Duration = Duration::from_secs(10);
-/// How long a put waits for its announcement. An owner that is silent for longer loses its shards.
-const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// An announced hint is kept for once or twice this long, which outlasts a takeover of its chain's shard.
 const ANNOUNCED_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -113,16 +111,7 @@ impl KeyIndex {
         drop(self.inbox.try_send(parcels));
     }
 
-    /// Announces the first keys of a put's later chunks. Only its first chunk has a link, and a host may have that one
-    /// through another chain.
-    pub(super) fn announce_chunks(&self, namespace: &Namespace, first: Place, chunks: &[Chunk]) {
-        let hints = hints_of(namespace, first, chunks).skip(1).filter_map(|mut hints| hints.next());
-        for (owner, hints) in self.by_owner(hints) {
-            self.peers.tell(owner, Question::Announce(hints));
-        }
-    }
-
-    /// Returns once the owners have all the hints of a put, or that takes too long. It costs a message for each owner.
+    /// Returns once the owners have all the hints of a put, or after `limit`. It costs a message for each owner.
     ///
     /// Gives the other chains that they know to have some of its keys.
     pub(super) async fn announce_keys(
@@ -130,11 +119,10 @@ impl KeyIndex {
         namespace: &Namespace,
         first: Place,
         chunks: &[Chunk],
-        deadline: Instant,
+        limit: Duration,
     ) -> BTreeSet<KeyId> {
         let hints = hints_of(namespace, first, chunks).flatten();
         let by_owner = self.by_owner(hints.filter(|hint| !self.directory.is_down(hint.key.slot())));
-        let limit = ANNOUNCE_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 2);
         let batches =
             by_owner.iter().flat_map(|(owner, all)| all.chunks(MAX_BATCH).map(move |it| (*owner, it)));
         let asked =

@@ -61,8 +61,8 @@ pub(super) enum Answer {
     Crowd(Vec<NodeId>),
     /// The other chains that have some of the keys which were announced.
     Overlapped(Vec<KeyId>),
-    /// Each with its first key. They need not be committed.
-    OwnChunks(Vec<(KeyHash, ChunkId)>),
+    /// Each with its first key. They need not be committed. Then those of which the asker is no holder, with their chains.
+    OwnChunks(Vec<(KeyHash, ChunkId)>, Vec<(KeyId, ChunkId)>),
 }
 
 /// What a shard knows of a key.

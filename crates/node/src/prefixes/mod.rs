@@ -21,6 +21,7 @@ mod lookup;
 mod manifests;
 mod matching;
 mod message;
+mod milestones;
 mod orphans;
 mod peers;
 mod prefix_index;
@@ -290,9 +291,7 @@ impl Prefixes {
             Question::MatchReadable(query, from) => {
                 return Answer::Matches(Box::pin(self.readable_matches(&query, from)).await);
             }
-            Question::OwnChunks(namespace, heads) => {
-                return Answer::OwnChunks(self.own_chunks_here(&namespace, &heads));
-            }
+            Question::OwnChunks(namespace, heads) => return self.own_chunks_here(from, &namespace, &heads),
             Question::Ping => {}
         }
         Answer::Noted

@@ -5,7 +5,6 @@
 use std::convert::identity;
 use std::num::NonZeroU32;
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,13 +25,14 @@ use super::recent::Found;
 use super::search::MAX_LOOKUP_KEYS;
 use crate::engines::Engine;
 use crate::session_lock::SessionLock;
-use crate::sessions::{Lineage, Milestone};
+use crate::sessions::Lineage;
 use crate::store::Need;
 
-/// The put of a milestone outlasts the takeover of a shard.
-const MILESTONE_TIME: Duration = Duration::from_secs(10);
-/// How long a put waits for the shards of those that it has run into.
-const SHARE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a put waits for the owners of its keys, and then for the shards of the puts that it has run into. An owner that
+/// is silent for longer loses its shards.
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for a put that was expected. Nearly all are, and few of them run into another.
+const EXPECTED_TIMEOUT: Duration = Duration::from_millis(100);
 /// A put that has met so many listings of its shard inherits nothing.
 const MAX_FENCES: u32 = 3;
 /// A put that has lost its first keys reads so many chains for the rest, the nearest first. More than one matters only where puts overlap.
@@ -68,33 +68,7 @@ impl Prefixes {
         self.put_sealed(namespace, (after, is_blind), (blocks, chunks), (attachment, None), deadline).await
     }
 
-    /// Puts a state of `session` behind its turn, so that its keys find it after a crash or a rewind.
-    pub(crate) fn keep_milestone(self: &Rc<Self>, session: &SessionId, (chunks, anchor): Milestone) {
-        if !self.store.disks().is_writer() {
-            return;
-        }
-        let (this, session) = (self.clone(), session.clone());
-        tokio::task::spawn_local(async move {
-            let (namespace, blocks) =
-                (session.namespace.clone(), chunks.iter().flat_map(Chunk::infos).collect());
-            let (attachment, deadline) =
-                (Attachment { session, was_opened: true }, Instant::now() + MILESTONE_TIME);
-            if let Err(error) = this
-                .put_sealed(
-                    namespace,
-                    (None, false),
-                    (blocks, chunks),
-                    (Some(attachment), Some(anchor)),
-                    deadline,
-                )
-                .await
-            {
-                tracing::debug!(%error, "a state was not kept as a milestone");
-            }
-        });
-    }
-
-    async fn put_sealed(
+    pub(super) async fn put_sealed(
         &self,
         namespace: Namespace,
         (after, is_blind): (Option<Key>, bool),
@@ -261,7 +235,6 @@ impl Prefixes {
                     let place = self
                         .note_stored(&chain(head), &before, new)
                         .map(|position| Place { chain: head, position });
-                    place.into_iter().for_each(|place| self.key_index.announce_chunks(namespace, place, new));
                     if let Some(home) = home.filter(|_| head == key) {
                         self.peers
                             .tell(home, Question::Inherited(before.iter().map(|chunk| chunk.id).collect()));
@@ -271,8 +244,10 @@ impl Prefixes {
                     }
                     // What it follows is not here, and may reach into it. A search then passes its link without a lookup.
                     let may_overlap = piece.after.is_some() || piece.is_blind && piece.blocks.len() > 1;
-                    if let Some(place) = place.filter(|_| may_overlap && origin.is_none()) {
-                        Box::pin(self.announce(piece, place, new)).await;
+                    let patience =
+                        if may_overlap && origin.is_none() { ANNOUNCE_TIMEOUT } else { EXPECTED_TIMEOUT };
+                    if let Some(place) = place {
+                        Box::pin(self.announce(piece, place, new, patience)).await;
                     }
                     return Ok(None);
                 }
@@ -359,10 +334,10 @@ impl Prefixes {
     }
 
     /// Tells the owners of all keys of `piece`, which has been stored, and keeps a free from the puts that it has run into.
-    async fn announce(&self, piece: &Piece<'_>, place: Place, new: &[Chunk]) {
-        let overlapped = self.key_index.announce_keys(piece.namespace, place, new, piece.deadline).await;
-        let now = Instant::now();
-        let deadline = now + SHARE_TIMEOUT.min(piece.deadline.saturating_duration_since(now) / 2);
+    async fn announce(&self, piece: &Piece<'_>, place: Place, new: &[Chunk], patience: Duration) {
+        let limit = || patience.min(piece.deadline.saturating_duration_since(Instant::now()) / 2);
+        let overlapped = self.key_index.announce_keys(piece.namespace, place, new, limit()).await;
+        let deadline = Instant::now() + limit();
         let share = async |head| {
             let chain = SessionId::chain(piece.namespace, head);
             if self.sessions.peek_record(&chain, deadline).await?.attached_to.is_some() {
@@ -432,7 +407,7 @@ impl Prefixes {
     }
 
     /// Returns the position of the first of `new` in `chain`.
-    fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<u32> {
+    pub(super) fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<u32> {
         let position = self.sessions.note_put(chain, before, new);
         self.spares.appended(chain, new.iter().map(|chunk| u64::from(chunk.bytes())).sum());
         position

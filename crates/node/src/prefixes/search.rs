@@ -17,7 +17,7 @@ use tensorkeel_core::engine::{Query, Rank, View};
 use tensorkeel_core::{Error, Key, KeyHash, KeyId, NodeId, Result};
 use tensorkeel_memory::Chunk;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Prefixes;
 use super::follow::Followed;
@@ -40,6 +40,10 @@ const ROOM_RETRY: Duration = Duration::from_millis(100);
 const YIELD_WAIT: Duration = Duration::from_secs(2);
 /// How many moves of a session it follows.
 const MAX_MOVES: u32 = 3;
+/// A count whose caller has over this many blocks for each that it would miss is that of an ordinary turn,
+const FOUND_PER_MISSED: usize = 4;
+/// and waits only so long for other hosts, which may have nothing to do with it.
+const BRIEF_COUNT: Duration = Duration::from_millis(15);
 /// It leaves this fraction of its time for the answer, if turns are waiting to be admitted.
 const EARLY_DIVISOR: u32 = 16;
 
@@ -261,6 +265,15 @@ impl Search<'_> {
         self.note_claims(self.prefixes.peers.me(), &matches);
         self.follow_best(matches).await;
         self.walk().await;
+        let (known, len) = (self.query.known as usize, self.query.keys.len());
+        if !self.will_fetch && known > FOUND_PER_MISSED * len.saturating_sub(known) {
+            drop(timeout(BRIEF_COUNT, Box::pin(self.follow_remote_leads())).await);
+        } else {
+            self.follow_remote_leads().await;
+        }
+    }
+
+    async fn follow_remote_leads(&mut self) {
         let mut moves = 0..MAX_MOVES;
         while self.is_open() {
             let may_go_further = self.follow_other_versions().await

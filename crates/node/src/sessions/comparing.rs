@@ -1,6 +1,7 @@
 //! Compares blocks with a session's list, however either is cut into chunks and wherever the listed bytes are.
 
-use tensorkeel_core::{BlockInfo, ChunkId, Error, KeyHash, Result, SessionId};
+use tensorkeel_core::engine::Handle;
+use tensorkeel_core::{BlockInfo, ChunkId, Error, KeyHash, Result, SessionId, Version};
 use tensorkeel_protocol::copies::Held;
 use tokio::time::{Instant, timeout_at};
 
@@ -15,6 +16,30 @@ impl Sessions {
             copy.chunks().iter().map(want).collect()
         });
         wants.unwrap_or_default()
+    }
+
+    /// How many of `versions` the chunks' ids show to be those of `handle` from `at` on. Beyond its end, any will do.
+    pub(crate) fn agreeing(
+        &self,
+        session: &SessionId,
+        handle: &Handle,
+        at: u32,
+        versions: &[Version],
+    ) -> u32 {
+        let count = self.holdings.with_copy(session, |copy| {
+            let (mut end, mut rest) = (0, versions);
+            for chunk in copy.prefix(copy.blocks_of(handle)) {
+                end += chunk.blocks;
+                if end > at {
+                    match rest.split_at_checked(chunk.blocks as usize) {
+                        Some((own, others)) if ChunkId::of(own.iter().copied()) == chunk.id => rest = others,
+                        _ => return versions.len() - rest.len(),
+                    }
+                }
+            }
+            versions.len() - if copy.is_current(handle) { 0 } else { rest.len() }
+        });
+        count.unwrap_or(0) as u32
     }
 
     /// Whether `listed`, all the chunks of `session`, has the blocks `new` from `at` on, as far as either goes.

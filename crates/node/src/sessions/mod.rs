@@ -489,6 +489,7 @@ impl Sessions {
         let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
         if let SessionOp::Append { at, truncate: true, .. } = op
             && holdings.with_copy(lock.session(), |copy| at < copy.handle().len) == Some(true)
+            && !self.rests_on_a_backup(lock.session())
         {
             Box::pin(self.directory.await_backup(slot, deadline)).await?;
         }

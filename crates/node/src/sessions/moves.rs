@@ -195,11 +195,16 @@ impl Moves {
     }
 
     /// A former home's crash does not begin a lifetime again, so its last use is committed before the move is acknowledged.
+    ///
+    /// If it is silent, that use may have been at any time until now.
     async fn have_last_use_reported(&self, id: &SessionId, former_home: NodeId, deadline: Instant) {
         let retention = self.sessions.holdings.with_copy(id, |copy| copy.retention());
         if matches!(retention, Some(Retention::WhileUsed(_))) || id.namespace.tenant().is_some() {
-            let deadline = halfway_to(deadline).min(Instant::now() + REPORT_TIMEOUT);
-            self.calls.call(former_home, Errand::ReportUse(id.clone()), deadline).await;
+            let until = || halfway_to(deadline).min(Instant::now() + REPORT_TIMEOUT);
+            if self.calls.call(former_home, Errand::ReportUse(id.clone()), until()).await.is_none() {
+                self.sessions.note_use(id);
+                self.sessions.clone().report_use(id.clone(), until()).await;
+            }
         }
     }
 

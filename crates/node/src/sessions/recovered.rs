@@ -70,6 +70,16 @@ impl Sessions {
         same.unwrap_or_default()
     }
 
+    /// Whether `session` is a chain whose former home is a backup of its shard. A put does not wait for that one.
+    pub(super) fn rests_on_a_backup(&self, session: &SessionId) -> bool {
+        let machine = self.directory.machine();
+        let shard = machine.topology().shard_at(session.slot()).filter(|_| session.as_chain().is_some());
+        let is_backup = |node| shard.is_some_and(|it| it.backups.contains(&node));
+        self.holdings
+            .with_copy(session, |copy| copy.holders().iter().any(|it| it.needed && is_backup(it.node)))
+            == Some(true)
+    }
+
     /// That of its shard, as far as this node knows.
     pub(super) fn generation_of(&self, session: &SessionId) -> u32 {
         self.directory.machine().topology().shard_at(session.slot()).map_or(0, |it| it.token.generation)

@@ -69,6 +69,11 @@ pub struct Branching {
 }
 
 impl Command {
+    /// Whether all that it can remove are blocks of a chain which a put has found lost.
+    pub(crate) fn replaces_puts(&self) -> bool {
+        matches!(self, Self::Session(id, SessionOp::Append { .. }) | Self::Keyed(id, SessionOp::Append { .. }, _) if id.as_chain().is_some())
+    }
+
     /// Whether it can be repeated or abandoned at any time without harm.
     pub fn is_read(&self) -> bool {
         matches!(

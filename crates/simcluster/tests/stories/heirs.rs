@@ -99,3 +99,16 @@ fn a_host_with_many_branches_soon_gives_up_what_was_replaced_while_it_was_paused
         Ok(())
     });
 }
+
+#[test]
+fn a_put_loses_to_a_version_that_a_healthy_host_has_only_through_a_branch() {
+    story(async || {
+        let sim = scatter_branches(40).await?;
+
+        for number in 0..40 {
+            let version = put_prompt(&sim, number, 32).await?;
+            assert_no_other_version(&sim, number, version).await?;
+        }
+        Ok(())
+    });
+}

@@ -477,3 +477,24 @@ fn a_dead_hosts_fork_keeps_the_prompt_of_an_idle_parent_and_goes_once_that_is_us
         Ok(())
     });
 }
+
+#[test]
+fn a_move_from_a_home_that_has_crashed_does_not_forget_its_last_use() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let session = sim.cache(0).open("agent").await?;
+        session.append(blocks(0..2)).await?;
+        sim.cache(0).retain("agent", lifetime(200)).await?;
+        sim.rest(25).await;
+        drop(session.resolve().await?);
+        let used = Instant::now();
+
+        sim.restart(0);
+        sim.ready().await?;
+        sim.eventually(async || Ok(sim.cache(1).move_to("agent", &sim.name(1)).await?)).await?;
+
+        let lasted = lasts(&sim, 1, "agent", used, 400).await?;
+        assert!((200..230).contains(&lasted), "{lasted}");
+        Ok(())
+    });
+}

@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::Result;
 use futures::future::try_join_all;
 use tensorkeel_client::policy::{Action, Proposal};
-use tensorkeel_client::{Key, Name};
-use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, blocks, key, story};
+use tensorkeel_client::{Cache, Key, Name, Turn};
+use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, block, blocks, key, story};
 use tokio::time::{Instant, sleep};
 
 fn keys(numbers: Range<u64>) -> Vec<Key> {
@@ -178,6 +179,114 @@ fn what_two_hosts_have_just_put_is_found_from_a_third_while_shards_change_hands(
         tokio::try_join!(moves, try_join_all((0..4).map(load)))?;
 
         assert!(next.get() > 4 * 6);
+        Ok(())
+    });
+}
+
+/// The bytes that a new turn of `name` is given for `keys`, and the turn.
+async fn context(cache: &Cache, name: &str, keys: &[Key], is_streamed: bool) -> Result<(Vec<Vec<u8>>, Turn)> {
+    let (turn, mut batches) = (cache.turn(name).await?, Vec::new());
+    if is_streamed {
+        let mut stream = turn.stream(keys);
+        while let Some(batch) = stream.next().await? {
+            batches.push(batch);
+        }
+    } else {
+        batches.push(turn.resolve(keys).await?);
+    }
+    assert_eq!(batches.last().unwrap().arriving(), 0);
+    Ok((batches.iter().flat_map(|batch| batch.iter()).map(|block| block.data().to_vec()).collect(), turn))
+}
+
+fn bytes_of(numbers: Range<u64>) -> Vec<Vec<u8>> {
+    blocks(numbers).into_iter().map(|(_, data)| data.to_vec()).collect()
+}
+
+#[test]
+fn a_turn_that_has_nearly_all_of_its_keys_finds_the_rest_in_another_session() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        for case in 0..4 {
+            let (first, cache, name) = (1000 * case, sim.cache(case as usize % 2), format!("short-{case}"));
+            sim.cache(0).turn(&format!("long-{case}")).await?.append(0, blocks(first..first + 100)).await?;
+            cache.turn(&name).await?.append(0, blocks(first..first + 99)).await?;
+
+            let (found, turn) = context(&cache, &name, &keys(first..first + 100), case & 2 > 0).await?;
+
+            assert!(found == bytes_of(first..first + 100), "{} blocks", found.len());
+            assert_eq!(turn.prefix_len(&keys(first..first + 100)).await?, 100);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_finds_the_lost_blocks_of_its_session_by_their_keys_but_no_other_version() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        // How many of the put's first blocks have the session's bytes, and how many the turn must then be given.
+        let cases = [(100, 100), (15, 10), (5, 0)].into_iter().flat_map(|it| [(it, false), (it, true)]);
+        let cases = Vec::from_iter((0..).step_by(1000).zip(cases));
+        for &(first, ((same, _), _)) in &cases {
+            let session = sim.cache(0).open(&format!("agent-{first}")).await?;
+            session.append(blocks(first..first + 10)).await?;
+            session.append(blocks(first + 10..first + 20)).await?;
+            let others = (first + same..first + 100).map(|it| block(it, 24));
+            sim.cache(1).put(blocks(first..first + same).into_iter().chain(others).collect()).await?;
+        }
+        sim.restart(0);
+        sim.ready().await?;
+
+        for (first, ((_, expected), is_streamed)) in cases {
+            let (name, cache) = (format!("agent-{first}"), sim.cache(1 + usize::from(is_streamed)));
+            let (found, turn) = context(&cache, &name, &keys(first..first + 101), is_streamed).await?;
+            assert!(found == bytes_of(first..first + expected), "{} blocks of {name}", found.len());
+
+            turn.adopt().await?;
+            assert_eq!(u64::from(turn.session().unwrap().len()), expected.max(20));
+            turn.append(expected as u32, blocks(first + expected..first + 101)).await?;
+            let stored = sim.cache(3).read(&name).await?;
+            assert!(stored.iter().map(|block| block.data()).eq(bytes_of(first..first + 101)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_free_leaves_a_put_that_another_host_has_run_into_after_its_miss() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        sim.cache(0).open("agent").await?;
+        for first in [1, 11, 21, 31] {
+            sim.cache(0).put_for(NAMESPACE, "agent", blocks(first..first + 4)).await?;
+        }
+        assert!(sim.cache(1).resolve(&keys(0..3)).await?.is_empty());
+        sim.cache(1).put(blocks(0..3)).await?;
+        sim.cache(1).put(blocks(12..13)).await?;
+        sim.cache(1).put(blocks(19..20)).await?;
+        sim.cache(1).put_after(Some(key(19)), blocks(20..23)).await?;
+
+        sim.cache(0).free("agent").await?;
+
+        for (first, left) in [(1, 4), (11, 4), (21, 4), (31, 0)] {
+            assert_eq!(sim.cache(2).resolve(&keys(first..first + 4)).await?.len(), left, "from {first}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_another_has_overlapped_since_its_miss_is_found_at_once() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        for first in (0..100).step_by(10) {
+            assert!(sim.cache(1).resolve(&keys(first + 1..first + 3)).await?.is_empty());
+            sim.cache(0).put(blocks(first..first + 2)).await?;
+
+            sim.cache(1).put(blocks(first + 1..first + 3)).await?;
+
+            assert_eq!(sim.cache(2).resolve(&keys(first..first + 3)).await?.len(), 3);
+        }
         Ok(())
     });
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Blocks, Error, Key};
 use tensorkeel_core::{KeyId, Name, Namespace, NodeKey, SessionId, Slot};
-use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
 
 /// A cluster, and one of its shards that is to be lost.
 struct Scene {
@@ -517,6 +517,38 @@ fn an_unconfirmed_put_does_not_cost_a_turn_the_recovered_blocks_before_it() {
 
         assert_eq!(checked(&turn.resolve(&prompt[..]).await?, 1000), (100, true));
         assert!(!turn.fell_back());
+        Ok(())
+    });
+}
+
+/// The last backup puts a chain, and is cut off together with etcd. The other backup then puts other bytes for those keys.
+async fn put_again_beside_a_silent_backup(scene: &Scene) -> Result<Range<u64>> {
+    let (Scene { sim, group, others, .. }, numbers) = (scene, scene.chain(0));
+    sim.cache(group[2]).put(blocks(numbers.clone())).await?;
+    sim.rest(1).await;
+    scene.keep_last_backup_behind();
+    let new = Vec::from_iter(numbers.clone().map(|it| block(it, 24)));
+
+    let versions = sim.cache(group[1]).put(new.clone()).await?;
+
+    let view = sim.cache(others[1]).resolve_exact(&keys(&numbers), &versions).await?;
+    assert!(view.iter().map(|it| it.data()).eq(new.iter().map(|(_, data)| &data[..])));
+    Ok(numbers)
+}
+
+#[test]
+fn a_silent_backups_keys_are_put_again_without_etcd_and_it_does_not_recover_their_earlier_version() {
+    story(async || {
+        let scene = Scene::start(Shape::in_memory(5)).await?;
+        let numbers = put_again_beside_a_silent_backup(&scene).await?;
+
+        scene.group[..2].iter().for_each(|host| scene.sim.lose_power(*host));
+        scene.lose().await?;
+
+        for host in scene.sim.running() {
+            let view = scene.sim.cache(host).resolve(&keys(&numbers)).await?;
+            assert!(view.iter().all(|it| it.data().len() == 24), "host {host}");
+        }
         Ok(())
     });
 }

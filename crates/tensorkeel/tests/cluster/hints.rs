@@ -254,9 +254,8 @@ async fn a_node_that_has_missed_a_takeover_keeps_the_hints_of_a_young_chain() ->
     })
     .await?;
     let (head, tail) = (owned_by(deposed).next().unwrap(), tails.next().unwrap());
-    // A put that follows a miss announces nothing, so its key is found only once its hint has been published.
-    cluster.caches[writer].resolve(&keys(head..head + 1)).await?;
     cluster.caches[writer].put(pair(head, tail)).await?;
+    eventually("its hint has been published", async || Ok(hints().await? == 1)).await?;
     each_is_found_alone(&cluster.caches[asker], tail..tail + 1).await?;
 
     // The keeper must not pass anything on between the deposed and the others.

@@ -169,7 +169,8 @@ impl Sessions {
         }
     }
 
-    fn attachment_of(&self, chain: &SessionId) -> Option<Arc<AttachedTo>> {
+    /// That of the copy of `chain`.
+    pub(crate) fn attachment_of(&self, chain: &SessionId) -> Option<Arc<AttachedTo>> {
         self.holdings.with_copy(chain, |copy| copy.attached_to().cloned())?
     }
 
