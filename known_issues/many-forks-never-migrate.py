@@ -31,7 +31,7 @@ def main():
             append(busy, "busy", [index])
             time.sleep(0.2)
         used = [cluster.connect(host).status()["used_bytes"] // MIB for host in range(3)]
-        reader = cluster.connect(2).cache(NAMESPACE)
+        reader = cluster.connect(used.index(min(used))).cache(NAMESPACE)
         left = min(readable(reader, f"fork-{number}") for number in range(10))
     print(f"a fork is left with {left} of {BLOCKS} blocks, and the hosts use {used} of 64 MiB")
     return int(left < BLOCKS)
