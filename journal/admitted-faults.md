@@ -5,8 +5,8 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 30 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 58 |
+| fixed | The commit with that subject has the fix and its test | 29 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 59 |
 | no bug | It did not happen in a real try, or breaks no promise | 52 |
 | not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 52 |
 
@@ -24,7 +24,7 @@ Each is described as it was then, and some rows overlap.
 | engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | Hits are now checked. A change under a view is `engine-can-rewrite-others-blocks` |
 | refused-peer-seems-dead | A host whose connections a firewall resets, and which the few hosts that are asked to relay cannot reach, seems dead, which costs misses or a takeover | open | `refused-peer-seems-dead` |
 | full-drives-keep-stripes-wide | With one of four hosts out and drives over half full, which is their steady state, losing another host loses cached sessions | open | [Full drives now narrow too](bugs/stripes-stay-wide.md). The rest is `full-drives-keep-stripes-wide` |
-| failed-drive-without-room | If a drive fails and nothing has room for its fragments, losing a host then loses cached sessions (43 of 66) | fixed | [The group narrows](bugs/one-of-two-drives-fails.md) |
+| failed-drive-without-room | If a drive fails and nothing has room for its fragments, losing a host then loses cached sessions (43 of 66) | open | `failed-drive-without-room` |
 | nearly-full-restart-misses | With memory four fifths full, a drain or a rolling restart evicts only copies, and each loss keeps the host evicting without a wait for 10 s more | open | `nearly-full-restart-misses` |
 | two-losses-miss-despite-parity | When two hosts are wiped at once, blocks are missed although the drives have enough parity | open | [Its probable cause is fixed](bugs/two-wipes-leave-chunks-unrepaired.md). `losses` was not run again |
 | bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | open | `bad-sector-counts-as-present` |

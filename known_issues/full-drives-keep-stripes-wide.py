@@ -1,7 +1,5 @@
-"""Full drives that turn over within seconds keep some recent chunks wide while one of four hosts is out, so
-another host's stop costs misses.
-
-Likely cause: `Inventory::is_worth_evicting_for` refuses a repair within `AGE_SKEW` of the last chunk evicted.
+"""Drives that are over half full keep stripes wide while one of four hosts is out, so another host's stop
+costs misses.
 
 docs/disks.md: a stripe "outlasts any one host". A cache's drives are full in the steady state.
 

@@ -14,8 +14,11 @@ At first it did evict. The tester found that this took the parity from other chu
 
 **Cost.** The host's remaining drives fill up with the repair first, also where another host could have stood in.
 
+**What is left.** If no host can stand in, what does not fit on the remaining drives has no parity until the failed one works again: `known_issues/failed-drive-without-room.py`, which is expected to fail.
 The new label names one session, and notes on the failed drive are not written again. After a restart the holder learns of the other sessions from its siblings.
 
-**Without room or a stand-in,** the rest stayed without parity, and one more loss cost 43 of 66 sessions. The group now [narrows](stripes-stay-wide.md) after a sixth of `repair_after`.
-Chunks that are whole on the host's other drives stay as they are, which leaves the room to those that lack parity. If that is too little, the idlest sessions are evicted.
-The test is `what_was_on_a_failed_drive_gets_its_parity_back_although_its_host_has_no_room`.
+**What a fix could do.** With hosts of size C, the failure and one more loss leave 2.5 C, so nothing helps drives that are over 83% full. The script's 70% would fit only in two layouts:
+five sevenths of the chunks as 3+1, and the rest as 2+1 on the sound hosts. A group has one layout, and all of it as 2+1 needs 1.05 C on each. That was not built.
+
+**With recorded groups** the script loses 43 of 66 sessions. The planner could narrow the group into the free space alone, which by count would save about two thirds of the chunks.
+That is [the trade that was undone](stripes-stay-wide.md) for a host that is out: the next appends evict for it, and full drives gain nothing. It was not built.

@@ -34,9 +34,13 @@ Clusters with a host or rack to spare rewrite nothing. The answer to a ping has 
 
 **Limits.** A second loss within `repair_after`, or before a chunk has been cut anew, still costs misses.
 
-**On full drives.** At first nothing was cut anew on drives that were over half full, as a cache's are in the steady state. A group now narrows at any fill.
-That is a repair, so the most recent sessions come first and the idlest are evicted for them. The test is `recent_sessions_get_their_parity_back_while_one_of_four_hosts_stays_dead`.
+**Still open.** Nothing is cut anew on drives that are over half full, as a cache's are in the steady state: `known_issues/full-drives-keep-stripes-wide.py`, which is expected to fail.
+Three hosts need half of a chunk each to outlast one of them, where they have a third. So full drives would have to evict a third of their sessions for certain, against a second loss that may not come.
+The first fix showed that even the free space is missed. What is appended meanwhile is written narrow. If a host stays out, replace it, or forget it so that all free space is used.
 
-**What that costs.** Four full drives of size C hold 3 C of chunks, and three hold 2 C with parity. So an absence beyond `repair_after` evicts up to a third of the cache, as fast as the drives are rewritten, against a second loss that may not come.
+**No whole fix is possible.** Four full drives of size C hold 3 C of chunks. After two losses 2 C of drives are left, so a third of the sessions is missed whatever the layout.
+The script asks for less, namely the eight most recent. That could be had by evicting the idlest for them, which is the trade that was undone above. So the issue stays open.
 
-**Still open.** A repair evicts only for what is a second more recent than the last chunk evicted. `known_issues/full-drives-keep-stripes-wide.py` writes its sessions in quick succession, and still misses 5 of 8, probably for that reason.
+**Recorded groups keep that rule:** the planner narrows a group only onto drives that are under half full. The script still misses 8 of 8 sessions, and none in its control.
+
+**Narrowing at any fill was tried too, and taken back.** It evicted up to a third of a full cache for each absence, and the script still missed 5 of 8. An independent tester (a model) then showed that pinned sessions keep the drives full for good: widening needs room, and new sessions were not written. It did close `failed-drive-without-room`.

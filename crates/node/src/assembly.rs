@@ -36,6 +36,9 @@ use crate::turns::Turns;
 use crate::weights::Weights;
 use crate::{CacheDisk, Config, NodeError, membership, scrubber, witnesses};
 
+/// How often a stopping holder's calls make this node repeat its failed writes.
+const REPEAT_AT_STOP: std::time::Duration = std::time::Duration::from_secs(5);
+
 impl Config {
     /// Fails as a node would that could not use its HTTP token, or the format of what it has stored.
     pub fn check_files(&self) -> Result<(), NodeError> {
@@ -236,8 +239,13 @@ async fn serve(
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;
     let writer = (sessions.clone(), store.clone());
+    let repeated = Cell::new(None::<tokio::time::Instant>);
     shutdown.write_with(move |is_leaving| {
-        writer.0.repeat_writes_now();
+        // Holders call until nothing is to come, so a write that they refuse must not be repeated at every call.
+        if repeated.get().is_none_or(|at| at.elapsed() >= REPEAT_AT_STOP) {
+            repeated.set(Some(tokio::time::Instant::now()));
+            writer.0.repeat_writes_now();
+        }
         writer.1.disks().write_all(is_leaving)
     });
     let is_directory_saved = Cell::new(config.cache_disk.is_none());

@@ -115,11 +115,12 @@ impl Sessions {
             (PING_INTERVAL, seen, at)
         } else if store.disks().lacking(&sample).await.is_empty() {
             (PAUSE, chunks.last().map(|it| it.id), began)
-        } else {
-            let lacking = store.disks().lacking(&holdings.taken_for_written(&session)).await;
+        } else if let Some(lacking) = store.disks().lost(&holdings.taken_for_written(&session)).await {
             lacking.iter().for_each(|it| store.memory().set_on_disk(it.id, false));
             self.backfill(&session);
             ((2 * pause).clamp(PAUSE, MAX_PAUSE), None, at)
+        } else {
+            (PAUSE, seen, at)
         };
         match holdings.with_copy(&session, |_| ()) {
             Some(()) => {

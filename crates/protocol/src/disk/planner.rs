@@ -125,7 +125,7 @@ impl Planner<'_> {
         let hears_half = 2 * group.holders.iter().filter(|key| is_up(**key)).count() >= group.holders.len();
         let gains_parity = now.parity() > chosen.len().saturating_sub(kept.data())
             && out.iter().all(|it| (self.standing)(it) == Standing::Gone)
-            && chosen[..width(&now)].iter().all(|it| is_up(it.key));
+            && chosen[..width(&now)].iter().all(|it| self.of(it.key) == Some(Standing::Up(Fill::Low)));
         let ends_a_drain =
             chosen.len() < width(&kept) && named().any(|it| is_leaving(it) && is_up(it.id.key));
         let layout = match width(&now) {

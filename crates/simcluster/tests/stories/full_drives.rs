@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tensorkeel_client::Retention;
-use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, key, story};
+use tensorkeel_simcluster::{Shape, Sim, block, key, story};
 
 const SESSION_BYTES: usize = 192 << 10;
 
@@ -99,41 +99,6 @@ fn a_drain_that_changes_the_layout_evicts_little_more_than_what_cannot_fit() {
 }
 
 #[test]
-fn recent_sessions_get_their_parity_back_while_one_of_four_hosts_stays_dead() {
-    story(async || {
-        let sim = start(Shape::with_drives(4)).await;
-        store(&sim, 0..4, 0..150).await?;
-        empty_memory(&sim).await?;
-
-        sim.lose_power(0);
-        sim.rest(60).await;
-        sim.terminate(1).await?;
-
-        // Three drives hold about 75 with parity, and ages that are a second apart count as equal.
-        assert_eq!(readable(&sim, 2, 110..150).await, Vec::from_iter(110..150));
-        Ok(())
-    });
-}
-
-#[test]
-fn what_was_on_a_failed_drive_gets_its_parity_back_although_its_host_has_no_room() {
-    story(async || {
-        let sim = start(Shape { drives: 2, ..Shape::with_drives(4) }).await;
-        store(&sim, 0..4, 0..80).await?;
-        empty_memory(&sim).await?;
-
-        sim.set_drive(0, 0, Some(DriveFault::Failed));
-        readable(&sim, 0, 0..8).await;
-        sim.rest(30).await;
-        sim.kill(1);
-        sim.rest(3).await;
-
-        assert_eq!(readable(&sim, 2, 0..80).await, Vec::from_iter(0..80));
-        Ok(())
-    });
-}
-
-#[test]
 fn more_parity_evicts_no_chunk_that_is_whole() {
     story(async || {
         let sim = start(Shape::with_drives(6)).await;
@@ -143,6 +108,48 @@ fn more_parity_evicts_no_chunk_that_is_whole() {
         sim.rest(40).await;
 
         assert_eq!(readable(&sim, 0, 0..140).await, Vec::from_iter(0..140));
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_while_two_holders_are_silent_write_nothing_again() {
+    story(async || {
+        let sim = start(Shape { memory_bytes: 32 << 20, ..Shape::with_drives(4) }).await;
+        store(&sim, 0..1, 0..90).await?;
+        let fragments = async || anyhow::Ok(sim.client(0).status().await?.disk.fragments);
+        let before = fragments().await?;
+
+        [2, 3].into_iter().for_each(|host| sim.pause(host));
+        let read = async |number: u64| sim.cache(0).read(&number.to_string()).await;
+        futures::future::join_all((30..90).map(read)).await;
+        sim.rest(4).await;
+        [2, 3].into_iter().for_each(|host| sim.resume(host));
+        sim.rest(20).await;
+
+        assert_eq!(fragments().await?, before);
+        empty_memory(&sim).await?;
+        assert_eq!(readable(&sim, 1, 0..90).await, Vec::from_iter(0..90));
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_that_the_drives_refuse_do_not_hold_up_a_stop_until_its_deadline() {
+    story(async || {
+        let sim = start(Shape { memory_bytes: 32 << 20, ..Shape::with_drives(4) }).await;
+        for (number, host) in (0..40).zip((0..4).cycle()) {
+            let (name, bytes) = (number.to_string(), Vec::<u8>::from_iter(rand::random_iter().take(1 << 20)));
+            let session = sim.cache(host).open(&name).await?;
+            sim.cache(host).retain(&name, Retention::Pinned).await?;
+            session.append(vec![(key(number), bytes.into())]).await?;
+        }
+        sim.rest(4).await;
+
+        let began = tokio::time::Instant::now();
+        try_join_all((0..4).map(|host| sim.terminate(host))).await?;
+
+        ensure!(began.elapsed() < Duration::from_secs(15), "it waited for its deadline");
         Ok(())
     });
 }

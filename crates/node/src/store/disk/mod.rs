@@ -410,8 +410,19 @@ impl Disks {
 
     /// Those of `chunks` that their groups could not restore now, or that have no stripe.
     pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkRef> {
-        let found = self.locator.find(chunks, Goal::Readable, Scope::Quick).await.locations;
-        chunks.iter().zip(found).filter(|(_, it)| !it.is_readable()).map(|(chunk, _)| *chunk).collect()
+        self.look_up(chunks).await.0
+    }
+
+    /// The same, or `None` if a silent holder may have them.
+    pub(crate) async fn lost(&self, chunks: &[ChunkRef]) -> Option<Vec<ChunkRef>> {
+        let (lacking, have_all_answered) = self.look_up(chunks).await;
+        (lacking.is_empty() || have_all_answered).then_some(lacking)
+    }
+
+    async fn look_up(&self, chunks: &[ChunkRef]) -> (Vec<ChunkRef>, bool) {
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Quick).await;
+        let lacking = chunks.iter().zip(found.locations).filter(|(_, it)| !it.is_readable());
+        (lacking.map(|(chunk, _)| *chunk).collect(), found.unheard.is_empty())
     }
 
     /// See [`Groups::is_intact_since`].

@@ -103,10 +103,9 @@ fn an_outage_changes_the_layout_only_if_that_gains_parity_or_ends_a_drain() {
     let after = |racks, others: &[_]| shown(&plan(&hosts(racks), &founded(&hosts(racks)), others));
     let gone = |number| (number, Standing::Gone);
 
-    for fill in [Fill::Low, Fill::High, Fill::Full] {
-        assert_eq!(after("....", &[gone(1), (2, Standing::Up(fill))]), "2 of [0, 3, 2] after [1]");
-    }
-    for others in [&[(1, Standing::Out)][..], &[gone(1), (2, Standing::Away)], &[1, 2, 3].map(gone)] {
+    assert_eq!(after("....", &[gone(1)]), "2 of [0, 3, 2] after [1]");
+    for others in [&[(1, Standing::Out)][..], &[gone(1), (2, Standing::Up(Fill::High))], &[1, 2, 3].map(gone)]
+    {
         assert_eq!(after("....", others), "3 of [0, 1, 2, 3] after []");
     }
     assert_eq!(after("........", &[gone(1)]), "6 of [0, 1, 2, 3, 4, 5, 6, 7] after []");
