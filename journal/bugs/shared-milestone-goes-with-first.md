@@ -6,8 +6,7 @@
 
 **Cause.** A chain is attached to one session, and the milestone's stayed with the first.
 
-**Fix.** A session whose milestone loses to another session's lists the winner's chunks in a chain of its own (`prefixes::milestones`). The key keeps one version, its bytes are stored once, and each free removes one chain.
+**Failed attempt.** A session whose milestone lost to another's listed the winner's chunks in a chain of its own, to which only hints led. The script passed.
+An independent tester (a model) then showed that the key's link went with the first session. A put won the key again, and both versions were served for good. That is worse than a miss, so it was taken back.
 
-**Test.** `a_milestone_that_two_sessions_have_made_stays_until_both_are_freed`.
-
-**Cost.** One more record for each further session, and a fetch if its own bytes differ. A hit confirms each of those chains that its host has.
+**Test.** `known_issues/shared-milestone-goes-with-first.py` is expected to fail.

@@ -96,7 +96,7 @@ impl AttachedTo {
     /// What is left of it once another put relies on the chain.
     pub(super) fn shared(&self, now: Stamp, with: Option<&PutFor>) -> Option<Self> {
         let renewed = Self::new(now, with?);
-        // Another session's milestone gets a chain of its own, so that neither outlasts the frees of both.
+        // Nobody is promised a milestone, so it must not make a chain outlast the frees of both sessions.
         if renewed.session != self.session && renewed.anchor.is_some() {
             return Some(self.clone());
         }

@@ -241,32 +241,3 @@ fn a_host_whose_drives_hang_still_puts_milestones() {
         Ok(())
     });
 }
-
-#[test]
-fn a_milestone_that_two_sessions_have_made_stays_until_both_are_freed() {
-    story(async || {
-        let sim = Sim::start(Shape::with_drives(4)).await;
-        for (twins_host, twins_bytes) in [(0, 24), (1, 24), (0, 32), (1, 32)] {
-            for (host, name, bytes) in [(0, "agent", 24), (twins_host, "twin", twins_bytes)] {
-                let new = [blocks(0..18), vec![block(STATE + 18, bytes)]].concat();
-                sim.cache(host).open(name).await?.with_state(1).append(new).await?;
-                sim.rest(3).await;
-            }
-            let found = async || {
-                let view = sim.cache(2).resolve(&[key(STATE + 18)]).await?;
-                anyhow::Ok(view.get(0).map(|it| it.data().len()))
-            };
-
-            sim.cache(0).free("agent").await?;
-            assert_eq!(found().await?, Some(24));
-            sim.rest(120).await;
-            sim.flush_memory().await?;
-            assert_eq!(found().await?, Some(24));
-            sim.cache(0).free("twin").await?;
-            assert_eq!(found().await?, None);
-            sim.rest(120).await;
-            assert_eq!(written(&sim)?, [0; 0]);
-        }
-        Ok(())
-    });
-}
