@@ -195,3 +195,26 @@ fn what_a_rank_must_miss_is_not_shed() {
         Ok(())
     });
 }
+
+#[test]
+fn ranks_that_resolve_a_sessions_lost_blocks_one_after_the_other_can_append() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        store(&named("home", 0).await?, "chat", 4, 40).await?;
+        let third = named("third", 2).await?;
+        try_join_all(third.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..4, 40)))).await?;
+        sim.restart(0);
+        sim.ready().await?;
+        sim.rest(2).await;
+
+        let (turns, mut views) = (begin(&named("here", 1).await?).await?, Vec::new());
+        for turn in &turns {
+            views.push(turn.resolve(&keys(0..6)[..]).await?);
+        }
+        let at = views.iter().map(Blocks::len).min().unwrap_or(0);
+
+        let save = async |(rank, turn): (_, &Turn)| turn.append(at, parts(rank, at.into()..6, 40)).await;
+        try_join_all(turns.iter().enumerate().map(save)).await?;
+        Ok(())
+    });
+}
