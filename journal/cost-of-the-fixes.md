@@ -24,3 +24,14 @@ The median tail is 11% longer, though the ranges just overlap. `workday` was not
 Neither was measured after 94b8a52c, so the speed that later fixes have cost is not known.
 
 On this machine f5a7baf itself takes 50 ms, where [the benchmarks](../docs/benchmarks.md) have about 30 from another. Compare only within the table.
+
+## The fixes since dd484ae1
+
+These are the first 35 s of `workday --seed 7321 --shrink 4`, three runs each with the commits taking turns, built without link-time optimisation. No block was missed.
+
+| | dd484ae1 | ef8d495c |
+|---|---|---|
+| `tail_ms` | 365, 369, 373 | 367, 373, 369 |
+| median in ms | 2.11, 2.19, 2.25 | 2.38, 2.33, 2.27 |
+
+So the median is about 7% slower, and the tail is as it was. The replayer does not hash its hits, so that cost is not in these figures.

@@ -1,15 +1,16 @@
-# Hosts that came and went kept prunes from deleting anything
+# A turnover of hosts defeats prunes
 
-**How it showed.** A fleet lost a transient host more often than those expired. Versions piled up without a bound, although each step pruned.
+**How it showed.** While some host is always waiting to expire, prunes delete nothing old, and versions pile up.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** A [horizon](prune-misses-a-brief-return.md) is only an upper bound. Each new silent host kept all older versions again.
+**Cause.** A silent host's horizon spares every older version, and overlapping horizons release none.
 
-**Fix.** A version that is spared for silence gets a reprieve in etcd (`catalog::reprieves`). The next prune writes into it who is still silent, and that list only shrinks. A node that has denied using the version, or is new, must remove the reprieve before it opens it.
+**Fix.** None. dfc06f20 listed in etcd the silent hosts for which a spared version waits, and others had to remove that record before they opened it.
+It was taken back. An independent tester (a model) showed that a repeated publish skipped that step, so that a prune deleted a version which a paused host had open. A healthy host also refused a spared version without etcd.
 
-**Test.** `hosts_that_fall_silent_later_do_not_keep_what_they_have_disclaimed_or_never_opened` and `a_host_does_not_open_from_memory_what_prunes_no_longer_keep_for_it`, which failed before. `a_host_that_opens_a_spared_version_and_falls_silent_keeps_it` guards the other side.
+**Test.** `known_issues/turnover-defeats-prunes.py` is expected to fail.
 
-**Cost.** One more key in each lookup's transaction, and one more read in a prune. A version that prunes would have deleted opens without etcd only where it is in use.
+**Cost.** None.
 
-**Wrong guesses.** That a host's earlier denial is enough. It may open the version afterwards, even from memory while it is cut off.
+**Wrong guesses.** None.

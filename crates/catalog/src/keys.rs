@@ -23,7 +23,6 @@
 //! | `weights/r/<model>@<version>` | what the name of a deleted version means | no |
 //! | `weights/h/<model>@<node key>` | that node's [horizon](crate::horizons) | no |
 //! | `weights/j/<node key>` | that node's [seat](crate::seats) | no |
-//! | `weights/s/<upload>` | its [reprieve](crate::reprieves) | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
 //! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
 //!
@@ -233,14 +232,6 @@ impl Keys {
 
     pub(crate) fn seat(&self, node: NodeKey) -> Bytes {
         self.key(format_args!("weights/j/{:016x}", node.0))
-    }
-
-    pub(crate) fn reprieves(&self) -> Bytes {
-        self.key(format_args!("weights/s/"))
-    }
-
-    pub(crate) fn reprieve(&self, upload: UploadId) -> Bytes {
-        self.key(format_args!("weights/s/{upload}"))
     }
 
     pub(crate) fn uploads(&self) -> Bytes {

@@ -63,27 +63,20 @@ impl Catalog {
 
     /// The upload `id` and its placement groups, or `None` if the store has never heard of it.
     pub async fn shipment(&self, id: UploadId) -> Result<Option<Shipment>> {
-        Ok(self.shipment_and_reprieve(id).await?.map(|(shipment, _)| shipment))
-    }
-
-    /// The same, and whether it has a [`Reprieve`](crate::Reprieve).
-    pub async fn shipment_and_reprieve(&self, id: UploadId) -> Result<Option<(Shipment, bool)>> {
-        let (key, reprieve) = (self.keys.upload(id), self.keys.reprieve(id));
-        let reads =
-            [Op::get(key.clone()), Op::get_prefix(self.keys.placement_groups(id)), Op::get(reprieve.clone())];
-        let mut records = self.transact(reads.into()).await?.records;
-        let has_reprieve = records.pop_if(|it| it.key == reprieve).is_some();
-        let Some((upload, placement_groups)) = records.split_first().filter(|(first, _)| first.key == key)
+        let key = self.keys.upload(id);
+        let reply =
+            self.transact(vec![Op::get(key.clone()), Op::get_prefix(self.keys.placement_groups(id))]).await?;
+        let Some((upload, placement_groups)) =
+            reply.records.split_first().filter(|(first, _)| first.key == key)
         else {
             return Ok(None);
         };
         let (revision, upload) = (upload.mod_revision, decode::<Upload>(upload)?);
-        let shipment = Shipment {
+        Ok(Some(Shipment {
             revision: if upload.state == UploadState::Open { revision } else { 0 },
             upload,
             placement_groups: placement_groups.iter().map(decode).collect::<Result<_>>()?,
-        };
-        Ok(Some((shipment, has_reprieve)))
+        }))
     }
 
     /// The saved uploads, or `only` that one, and the cluster's members, all at one moment.

@@ -36,12 +36,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use tensorkeel_catalog::{Reprieve, Touched};
+use tensorkeel_catalog::Touched;
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{
-    Located, Model, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
-    VersionName,
+    Located, Model, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
 };
 use tensorkeel_core::{Member, Name, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::{Holding, Hosts, Question};
@@ -190,22 +189,6 @@ impl Saves {
         answered: &BTreeSet<NodeId>,
     ) -> Result<BTreeMap<Name, Option<u64>>> {
         self.models.catalog.horizons(name, answered).await.map_err(models::failed)
-    }
-
-    /// The versions of a model that prunes have spared only for silent nodes.
-    pub(crate) async fn reprieves(&self, name: &ModelName) -> Result<BTreeMap<UploadId, Reprieve>> {
-        self.models.catalog.reprieves(name).await.map_err(models::failed)
-    }
-
-    /// Ends some reprieves, and writes others.
-    pub(crate) async fn revise_reprieves(&self, ended: &[UploadId], written: &[Reprieve]) -> Result<()> {
-        self.models.catalog.remove_reprieves(ended).await.map_err(models::failed)?;
-        self.models.catalog.write_reprieves(written).await.map_err(models::failed)
-    }
-
-    /// To be called when this node denies using uploads that have a reprieve.
-    pub(crate) fn renounce(&self, name: &ModelName, ids: BTreeSet<UploadId>) {
-        self.models.renounce(name, ids);
     }
 
     /// When `version` was last deleted, if it ever was. One that a restore has lost may come back.

@@ -2,8 +2,8 @@
 //!
 //! The memory starts empty in every life of the node, so an old disk can never make it name a deleted version.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -37,20 +37,17 @@ pub(crate) struct Models {
     pub(super) catalog: Catalog,
     juror: Rc<Juror>,
     known: RefCell<BTreeMap<ModelName, Known>>,
-    renunciations: Cell<u64>,
 }
 
 #[derive(Default)]
 struct Known {
     model: Model,
     placement_groups: BTreeMap<UploadId, Vec<PlacementGroup>>,
-    /// The uploads that it has seen without a reprieve, and not renounced since. It opens no others.
-    cleared: BTreeSet<UploadId>,
 }
 
 impl Models {
     pub(crate) fn new(catalog: Catalog, juror: Rc<Juror>) -> Self {
-        Self { catalog, juror, known: RefCell::default(), renunciations: Cell::new(0) }
+        Self { catalog, juror, known: RefCell::default() }
     }
 
     /// `lost` is awaited only if the request asks for that.
@@ -217,30 +214,7 @@ impl Models {
     }
 
     pub(super) async fn shipment(&self, id: UploadId) -> Result<Option<Shipment>> {
-        let renunciations = self.renunciations.get();
-        let found = self.catalog.shipment_and_reprieve(id).await.map_err(failed)?;
-        let Some((shipment, has_reprieve)) = found else { return Ok(None) };
-        if !has_reprieve && renunciations == self.renunciations.get() {
-            self.clear(&shipment.upload);
-        }
-        Ok(Some(shipment))
-    }
-
-    /// This node has denied using these uploads, and opens them only once it has seen them without a reprieve.
-    pub(super) fn renounce(&self, name: &ModelName, ids: BTreeSet<UploadId>) {
-        self.renunciations.update(|it| it + u64::from(!ids.is_empty()));
-        if let Some(known) = self.known.borrow_mut().get_mut(name) {
-            known.cleared.retain(|id| !ids.contains(id));
-        }
-    }
-
-    /// Lets this node open an `upload` that has no reprieve.
-    pub(super) fn clear(&self, upload: &Upload) {
-        self.known.borrow_mut().entry(upload.model.clone()).or_default().cleared.insert(upload.id);
-    }
-
-    fn is_cleared(&self, upload: &Upload) -> bool {
-        self.known.borrow().get(&upload.model).is_some_and(|it| it.cleared.contains(&upload.id))
+        self.catalog.shipment(id).await.map_err(failed)
     }
 
     /// Keeps the placement groups of a version for lookups, until its model is next seen without it.
@@ -276,10 +250,6 @@ impl Models {
             // Otherwise it was deleted between the two reads, and an alias may already name its successor.
             let shipment = within(patience(), self.shipment(upload.id)).await??;
             if let Some(saved) = shipment.filter(|it| it.upload.state == UploadState::Saved) {
-                if !self.is_cleared(upload) {
-                    within(by, self.catalog.remove_reprieves(&[upload.id])).await?.map_err(failed)?;
-                    continue;
-                }
                 self.remember_placement_groups(&saved);
                 return Ok(Located {
                     upload: saved.upload,
@@ -301,16 +271,14 @@ impl Models {
         let mut known = self.known.borrow_mut();
         if model.generation > known.get(name).map_or(0, |known| known.model.generation) {
             let known = known.entry(name.clone()).or_default();
-            let ids = BTreeSet::from_iter(model.versions.values().map(|upload| upload.id));
-            known.cleared.retain(|id| ids.contains(id));
-            known.placement_groups.retain(|id, _| ids.contains(id));
+            known.placement_groups.retain(|id, _| model.versions.values().any(|upload| upload.id == *id));
             known.model = model.clone();
         }
     }
 
     fn recall(&self, name: &ModelName, version: &VersionName) -> Option<Located> {
         let known = self.known.borrow();
-        let upload = known.get(name)?.model.resolve(version).filter(|it| self.is_cleared(it))?.clone();
+        let upload = known.get(name)?.model.resolve(version)?.clone();
         Some(Located {
             placement_groups: known[name].placement_groups.get(&upload.id)?.clone(),
             upload,

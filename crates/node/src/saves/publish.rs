@@ -520,7 +520,6 @@ impl<'a> Publish<'a> {
         let model =
             self.saves.models.edit(&upload.model, || Ok(Edit::Commit(upload.clone())), &holders).await?;
         self.saves.models.remember_placement_groups(shipment);
-        self.saves.models.clear(&shipment.upload);
         let saved = model.and_then(|model| model.resolve(&upload.version).cloned());
         let name = saved.clone().map(|saved| Matter::Name(saved, holders.iter().map(|it| it.id).collect()));
         self.saves.models.note_on_disk(name, Duration::MAX).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::weights::{ModelName, UploadId, VersionName};
+use tensorkeel_core::weights::{ModelName, VersionName};
 use tensorkeel_core::{Error, Member, Name, NodeId, NodeKey, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -22,8 +22,8 @@ const MAX_CLAIMS: usize = 1 << 16;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     InUse(ModelName),
-    /// The same, and those that engines have claimed. The callee renounces those of these uploads that it does not name.
-    Needed(ModelName, Vec<(VersionName, UploadId)>),
+    /// The same, and those that engines have claimed.
+    Needed(ModelName),
     DeclaredFor(ModelName, Duration),
 }
 
@@ -113,11 +113,9 @@ async fn ask(weights: &Weights, question: Question, node: NodeId) -> Option<BTre
 pub(super) async fn answer(weights: &Weights, question: Question) -> BTreeSet<VersionName> {
     match question {
         Question::InUse(model) => here(weights, &model).await,
-        Question::Needed(model, reprieved) => {
+        Question::Needed(model) => {
             let mut versions = here(weights, &model).await;
             versions.extend(weights.claims.all().into_iter().filter(|it| it.0 == model).map(|it| it.1));
-            let unused = reprieved.into_iter().filter(|it| !versions.contains(&it.0));
-            weights.saves.renounce(&model, unused.map(|it| it.1).collect());
             versions
         }
         Question::DeclaredFor(model, age) => {
