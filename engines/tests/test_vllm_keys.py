@@ -280,6 +280,18 @@ def test_a_decoder_waits_for_the_checkpoint_that_its_prefiller_stores(config, ha
     assert not ended.wait.called
 
 
+@pytest.mark.parametrize("awaited", [0, 2, 3])
+def test_a_decoders_rank_loads_what_its_turn_has_found_whatever_its_wait_has(awaited):
+    finder = Finder(MagicMock(has_other_ranks=True), "", Groups(32), [0])
+    finder._await_prefill = lambda *_: ["awaited"] * awaited
+    context, prefix = MagicMock(gather=lambda _: ["turn's"] * 2), SimpleNamespace(blocks=[])
+    prefix.extend = prefix.blocks.extend
+
+    list(finder.find(context, MagicMock(handed_over=True, usable=3), prefix, MagicMock()))
+
+    assert prefix.blocks == ["turn's"] * 2
+
+
 @pytest.fixture
 def vllms_copy(config):
     """Makes the scheduler's half of vLLM's own copy of LMCache's connector. Its server has 64 tokens."""

@@ -5,7 +5,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from subprocess import PIPE
 from types import SimpleNamespace
 from typing import TypeVar
@@ -13,6 +13,8 @@ from typing import TypeVar
 import pytest
 import tensorkeel as tk
 from support import KIB, MIB, Contents, fresh, holds, retried, until
+from tensorkeel.engines.context import Context
+from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.ranks import Member, SharedPause, part_of
 
 T = TypeVar("T")
@@ -310,3 +312,45 @@ def test_ranks_that_failed_at_different_times_resume_together(monkeypatch: pytes
     for now, expected in (119.9, None), (120, "stored"):
         clock.now = now
         assert [pause.call(lambda: "stored") for pause in pauses] == [expected] * 2
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize("first_in", ["chat", "earlier"])
+def test_ranks_that_only_read_mix_no_versions(
+    shared_cluster: tk.LocalCluster, namespace: str, first_in: str, is_held: bool
+) -> None:
+    there = shared_cluster.connect(1).cache(namespace)
+    with ExitStack() as stack:
+        layers = [
+            stack.enter_context(closing(Layer(shared_cluster.socket(0), 60, rank=it, ranks=2, engine="e")))
+            for it in range(2)
+        ]
+
+        def find(rank: int) -> list[tk.Block]:
+            return Context(layers[rank], namespace, 1, "chat", writes=False).find([b"key"])
+
+        # No other host need know of a session on this one.
+        (there if first_in == "chat" else shared_cluster.connect(0).cache(namespace)).open(first_in).append(
+            [b"key"], [b"aa"]
+        )
+        first = find(0)
+        assert [bytes(block.data) for block in first] == [b"a"]
+        if not is_held:
+            first.clear()
+        there.open("chat").append([b"key"], [b"bb"], at=0, truncate=True)
+        assert [bytes(block.data) for block in find(1)] in ([], [b"a"])
+
+        first.clear()
+        there.free("earlier")
+        until(lambda: [bytes(block.data) for rank in range(2) for block in find(rank)] == [b"b"] * 2)
+
+
+def test_ranks_that_only_read_find_each_block_as_soon_as_another_host_has_it(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    (keys, buffers), session = fresh(20), shared_cluster.connect(1).cache(namespace).open("chat")
+    with closing(Layer(shared_cluster.socket(0), 60, rank=0, ranks=2, engine="e")) as layer:
+        reader = Context(layer, namespace, 2 * KIB, "chat", writes=False)
+        for at in range(20):
+            session.append([keys[at]], [buffers[at]])
+            assert [block.data for block in reader.find(keys)] == [it[: 2 * KIB] for it in buffers[: at + 1]]

@@ -68,6 +68,10 @@ class Context:
         self._saved_keys = []
         if self._name is not None and self._writes:
             self._turn = self._layer.attempt(self._namespace, self._open)
+        elif self._name is not None and self._layer.has_other_ranks:
+            # Ranks get one version among their reads, and among their searches, but not across the two.
+            # So the read only brings the session here, and the search gives all blocks.
+            self._layer.attempt(self._namespace, partial(self._read, verify=False))
         elif self._name is not None:
             listed = self._layer.attempt(self._namespace, self._read)
             yield Batch(self._take(listed, listed.count_with(self._keys)) if listed else Joined(), False)
@@ -88,7 +92,7 @@ class Context:
         def count(cache: tk.Cache) -> int:
             if self._turn is not None:
                 return self._turn.prefix_len(keys, timeout=timeout)
-            start = 0 if self._name is None else given
+            start = 0 if self._name is None or self._layer.has_other_ranks else given
             return start + cache.prefix_len(keys[start:], timeout=timeout)
 
         return self._layer.attempt(self._namespace, count) or 0
@@ -181,9 +185,9 @@ class Context:
             self._name = None
             return None
 
-    def _read(self, cache: tk.Cache) -> tk.Blocks | None:
+    def _read(self, cache: tk.Cache, verify: bool | None = None) -> tk.Blocks | None:
         try:
-            return cache.read(str(self._name), timeout=self._layer.timeout)
+            return cache.read(str(self._name), verify=verify, timeout=self._layer.timeout)
         except tk.Miss:
             return None
         except ValueError:

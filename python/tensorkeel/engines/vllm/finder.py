@@ -52,7 +52,9 @@ class Finder:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
         # Opening a session would fence off the engine that is still writing it, so that comes second.
         if order.handed_over:
-            prefix.extend(max(self._await_prefill(order, ended), context.gather(order.keys), key=len))
+            awaited, found = self._await_prefill(order, ended), context.gather(order.keys)
+            # The two may have different versions, and ranks would not all choose the same.
+            prefix.extend(found if self._layer.has_other_ranks else max(awaited, found, key=len))
         else:
             may_offer, start = not order.pinned_only, time.monotonic()
             batches = context.stream(order.keys)
