@@ -60,10 +60,10 @@ impl Contexts {
         open: impl Future<Output = Result<Response>>,
     ) -> Result<Response> {
         let rounds = self.rounds(session.clone(), part);
-        let number = rounds.borrow_mut().begin_open(part.rank(), self.now());
+        let begun = rounds.borrow_mut().begin_open(part.rank(), self.now());
         let outcome = open.await;
         let epoch = if let Ok(Response::Session(handle)) = &outcome { Some(handle.epoch) } else { None };
-        rounds.borrow_mut().end_open(part.rank(), number, epoch, self.now());
+        rounds.borrow_mut().end_open(begun, epoch, self.now());
         outcome
     }
 

@@ -8,6 +8,7 @@
 //! 2. A view that is held also keeps all other rounds to its versions, until the ranks have appended together.
 //!
 //! A round ends only once all ranks have opened the session equally often, or have appended with their latest handles.
+//! An open that has failed for only some may have been repeated by those, so the count then proves nothing.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
@@ -17,6 +18,7 @@ use std::rc::{Rc, Weak};
 use foldhash::HashMap;
 use tensorkeel_core::Stamp;
 
+use super::agreement::hash;
 use super::bindings::{LAG, Second};
 
 /// How many rounds of a session are told apart, and how many handles in each. Any other handle is of the latest round.
@@ -50,9 +52,21 @@ pub(super) struct Block {
 /// The positions of one view. They are held until it is dropped.
 pub(super) type Hold = Rc<Range<u32>>;
 
+/// One rank's open that is under way.
+pub(super) struct Begun {
+    rank: usize,
+    /// Its place among that rank's opens.
+    ordinal: u64,
+    round: u64,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Opener {
     opens: u64,
+    /// Stands for which of them have failed.
+    failures: u64,
+    /// The round of the latest.
+    round: u64,
     /// That of the handle which its latest open has given.
     epoch: Option<Stamp>,
 }
@@ -67,8 +81,6 @@ struct Round {
     /// and by position and key, what searches have. A turn searches where its session has another key.
     found: HashMap<(u32, u32), Given>,
     views: Vec<Viewed>,
-    /// An open has failed, which a rank may have repeated alone. So equal numbers of opens prove nothing.
-    is_in_doubt: bool,
 }
 
 struct Viewed {
@@ -91,40 +103,52 @@ impl Rounds {
         Self { all: [Round::default()].into(), openers: vec![Opener::default(); ranks], used: now }
     }
 
-    /// Notes that `rank` has asked for a handle. Gives the number of its round.
-    pub(super) fn begin_open(&mut self, rank: usize, now: Second) -> u64 {
-        let latest = self.all.back().expect("there is a round");
-        if !latest.is_in_doubt && self.openers.iter().all(|it| it.opens == self.openers[0].opens) {
+    /// Notes that `rank` has asked for a handle.
+    pub(super) fn begin_open(&mut self, rank: usize, now: Second) -> Begun {
+        let (latest, first) = (self.all.back().expect("there is a round"), self.openers[0]);
+        if self.openers.iter().all(|it| (it.opens, it.failures) == (first.opens, first.failures)) {
             self.all.push_back(Round { number: latest.number + 1, ..Round::default() });
             self.trim();
         }
-        self.openers[rank] = Opener { opens: self.openers[rank].opens + 1, epoch: None };
+        let (opener, round) = (&mut self.openers[rank], self.all[self.all.len() - 1].number);
+        *opener = Opener { opens: opener.opens + 1, round, epoch: None, ..*opener };
         self.used = now;
-        self.all[self.all.len() - 1].number
+        Begun { rank, ordinal: opener.opens, round }
     }
 
     /// Notes the `epoch` of the handle that this open has given, if it has.
-    pub(super) fn end_open(&mut self, rank: usize, number: u64, epoch: Option<Stamp>, now: Second) {
+    pub(super) fn end_open(
+        &mut self,
+        Begun { rank, ordinal, round }: Begun,
+        epoch: Option<Stamp>,
+        now: Second,
+    ) {
         (self.openers[rank].epoch, self.used) = (epoch, now);
-        if let Some(round) = self.all.iter_mut().find(|it| it.number == number) {
-            round.is_in_doubt |= epoch.is_none();
-            epoch.into_iter().for_each(|epoch| round.add_handle(epoch, 1 << rank));
+        match (epoch, self.all.iter_mut().find(|it| it.number == round)) {
+            (Some(epoch), Some(round)) => round.add_handle(epoch, 1 << rank),
+            (Some(_), None) => {}
+            (None, _) => self.openers[rank].failures ^= hash(ordinal),
         }
     }
 
     /// Gives `reader` as many of the first `blocks` as it may have, from position `from` on.
     pub(super) fn give(&mut self, reader: Reader, from: u32, blocks: &[Block], now: Second) -> Hold {
         let own = self.place_of(reader);
+        // Only a handle tells for certain which round a turn is of.
+        let possible = if reader.epoch.is_some() { own..own + 1 } else { 0..self.all.len() };
         let binds = |&(place, round): &(usize, &Round)| place != own && round.binds_others();
         let others = Vec::from_iter(self.all.iter().enumerate().filter(binds).map(|(_, round)| round));
         let is_allowed = |&(position, &block): &(u32, &Block)| {
-            let (round, covers) = (&self.all[own], |view: &Viewed| view.positions.contains(&position));
-            let stands = |given: Given| now < given.at + LAG || round.held().any(covers);
+            let covers = |view: &Viewed| view.positions.contains(&position);
+            let forbids = |round: &Round| {
+                let stands = |given: Given| now < given.at + LAG || round.held().any(covers);
+                round.rivals(position, block, !reader.is_by_keys).any(stands)
+            };
             let objects = |other: &&Round| {
                 other.rivals(position, block, false).next().is_some()
                     && other.held().any(|view| !view.is_settled && covers(view))
             };
-            !round.rivals(position, block, !reader.is_by_keys).any(stands) && !others.iter().any(objects)
+            !self.all.range(possible.clone()).any(forbids) && !others.iter().any(objects)
         };
         let count = (from..u32::MAX).zip(blocks).take_while(is_allowed).count();
         self.used = now;
@@ -145,8 +169,7 @@ impl Rounds {
             }
         }
         if is_confirmed && self.openers.iter().all(|it| it.epoch == Some(epoch)) {
-            self.openers.iter_mut().for_each(|it| it.opens = 0);
-            self.all[last].is_in_doubt = false;
+            self.openers.iter_mut().for_each(|it| (it.opens, it.failures) = (0, 0));
         }
     }
 
@@ -161,8 +184,12 @@ impl Rounds {
     }
 
     fn place_of(&mut self, Reader { rank, epoch, .. }: Reader) -> usize {
-        let is_own = |it: &(Stamp, u64)| Some(it.0) == epoch && it.1 >> rank & 1 == 1;
-        self.all.iter().rposition(|round| round.handles.iter().any(is_own)).unwrap_or_else(|| {
+        // A turn that has fallen back has no handle, and is taken for the rank's latest.
+        let is_own = |round: &Round| match epoch {
+            Some(epoch) => round.handles.iter().any(|it| it.0 == epoch && it.1 >> rank & 1 == 1),
+            None => round.number == self.openers[rank].round,
+        };
+        self.all.iter().rposition(is_own).unwrap_or_else(|| {
             let latest = self.all.len() - 1;
             epoch.into_iter().for_each(|epoch| self.all[latest].add_handle(epoch, u64::MAX));
             latest

@@ -218,3 +218,41 @@ fn ranks_that_resolve_a_sessions_lost_blocks_one_after_the_other_can_append() {
         Ok(())
     });
 }
+
+#[test]
+fn an_open_that_has_failed_for_all_ranks_costs_their_later_turns_nothing() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
+        store(&others, "chat", 4, 40).await?;
+        for (len, fails) in [(48, true), (56, false), (64, true), (72, false)] {
+            for cache in ranks.iter().filter(|_| fails) {
+                ensure!(matches!(cache.fork("none", "chat", None).await, Err(Error::Miss(_))));
+            }
+            replace(&others, "chat", len).await?;
+            for cache in &ranks {
+                ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [40, 40, len, len]);
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_open_that_has_failed_for_some_ranks_splits_no_later_turn() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
+        store(&others, "chat", 4, 40).await?;
+        for cache in &ranks[1..] {
+            ensure!(matches!(cache.fork("none", "chat", None).await, Err(Error::Miss(_))));
+        }
+        begin(&ranks).await?;
+        ensure!(lens(&context(&ranks[0].turn("chat").await?, false).await?) == [40; 4]);
+        replace(&others, "chat", 48).await?;
+        for cache in &ranks[1..] {
+            ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [40; 2]);
+        }
+        Ok(())
+    });
+}
