@@ -51,11 +51,11 @@ impl Agreement {
         Rc::new(Self { bindings: RefCell::default(), began: Instant::now() })
     }
 
-    /// Searches for the rank with `part`, and for those in `others`, which has a bit for each.
+    /// Searches for ranks of the engine of `part`. `counted` has a bit for each of them that is not in a turn.
     pub(super) async fn search(
         self: &Rc<Self>,
         engine: &Engine,
-        (part, others): (Part, u64),
+        (part, counted): (Part, u64),
         search: Search,
         serve: impl AsyncFn(Request) -> Result<Response>,
     ) -> Result<Response> {
@@ -64,15 +64,11 @@ impl Agreement {
             return serve(search.into()).await;
         }
         let mut question = self.ask(part, of_keys(&query.namespace, part, query.keys.iter()));
-        question.readers.bits |= others;
+        question.readers.bits = counted;
         question.open.start = query.keys.len().min(query.known as usize);
         let find = async |search: Search| serve(search.into()).await.map(into_view);
         let mut view = question.find_bound(engine, &search, find).await?;
         let held = question.answer(engine, &mut view, query.known as usize);
-        if matches!(search, Search::Stale(..)) && !view.shed {
-            // The turn goes on by keys, and so asks for the rest again.
-            question.open = 0..0;
-        }
         Ok(claim(engine, view, held, question))
     }
 
@@ -151,14 +147,16 @@ impl Agreement {
 }
 
 impl Claim {
-    /// That of another `rank` for which the search was made. It goes through the rest of the stream by itself.
-    pub(super) fn split_off(&self, rank: usize, own: usize) -> Self {
+    /// That of another rank for which the search was made. It goes through the rest of the stream by itself.
+    ///
+    /// `other` and `own` are the two ranks' bits, or 0 if they do not count.
+    pub(super) fn split_off(&self, other: u64, own: u64) -> Self {
         let mut rest = self.rest.take();
         let other = rest.as_mut().map(|rest| {
-            rest.readers.bits = 1 << own;
+            rest.readers.bits = own;
             Question {
                 agreement: rest.agreement.clone(),
-                readers: Readers { bits: 1 << rank, ..rest.readers },
+                readers: Readers { bits: other, ..rest.readers },
                 subjects: rest.subjects.clone(),
                 open: rest.open.clone(),
                 is_gone: rest.is_gone,
@@ -183,7 +181,9 @@ impl Question {
         engine.release(first.pin);
         let exact = find(search.clone().exactly(versions.clone())).await?;
         let end = len(&exact);
-        if exact.shed || end >= if first.arriving > 0 { versions.len() } else { found.len() } {
+        // What a session's copies lack may yet be found by its keys, with which the turn goes on.
+        let proves_nothing = exact.shed || matches!(search, Search::Stale(..));
+        if proves_nothing || end >= if first.arriving > 0 { versions.len() } else { found.len() } {
             return Ok(exact);
         }
         self.is_gone = true;

@@ -97,7 +97,8 @@ impl Ranks {
             }
             JointRequest::Search(mut search) => {
                 let place = take_place(&mut search);
-                let found = self.searches.search(engine, part, search, deadline, serve).await?;
+                let found =
+                    self.searches.search(engine, (part, place.is_some()), search, deadline, serve).await?;
                 Ok(match place {
                     Some(place) => self.contexts.answer(engine, part, place, found),
                     None => found,

@@ -37,6 +37,8 @@ struct Gathering {
 
 struct Waiting {
     rank: usize,
+    /// The rank's bit, unless its search is a turn's.
+    counted: u64,
     viewer: Viewer,
     deadline: Instant,
     waker: oneshot::Sender<Woken>,
@@ -56,12 +58,13 @@ impl Searches {
     pub(super) async fn search(
         &self,
         engine: &Engine,
-        part: Part,
+        (part, is_in_turn): (Part, bool),
         search: Search,
         deadline: Instant,
         serve: impl AsyncFn(Request, Instant) -> Result<Response>,
     ) -> Result<Response> {
-        let (search, others) = match self.wait(engine.viewer(), part, search, deadline).await {
+        let own = u64::from(!is_in_turn) << part.rank();
+        let (search, others) = match self.wait(engine.viewer(), (part, own), search, deadline).await {
             Woken::ToLead(search, others) => (search, others),
             Woken::WithView(copy, claim) => {
                 let view = engine.pin_copy(copy)?;
@@ -71,13 +74,13 @@ impl Searches {
             Woken::With(outcome) => return outcome,
         };
         let deadline = others.iter().map(|other| other.deadline).fold(deadline, Instant::min);
-        let ranks = others.iter().fold(0, |bits, other| bits | 1 << other.rank);
+        let counted = others.iter().fold(own, |bits, other| bits | other.counted);
         let serve = async |request| serve(request, deadline).await;
-        let outcome = self.agreement.search(engine, (part, ranks), search, serve).await;
-        for Waiting { rank, viewer, waker, .. } in others {
+        let outcome = self.agreement.search(engine, (part, counted), search, serve).await;
+        for Waiting { counted, viewer, waker, .. } in others {
             drop(waker.send(match &outcome {
                 Ok(Response::View(view)) => {
-                    let claim = engine.tied::<Claim>(view.pin).map(|it| it.split_off(rank, part.rank()));
+                    let claim = engine.tied::<Claim>(view.pin).map(|it| it.split_off(counted, own));
                     Woken::WithView(engine.copy_view(view, viewer), claim)
                 }
                 outcome => Woken::With(outcome.clone()),
@@ -86,7 +89,13 @@ impl Searches {
         outcome
     }
 
-    async fn wait(&self, viewer: Viewer, part: Part, search: Search, deadline: Instant) -> Woken {
+    async fn wait(
+        &self,
+        viewer: Viewer,
+        (part, counted): (Part, u64),
+        search: Search,
+        deadline: Instant,
+    ) -> Woken {
         let query = search.query();
         let subject = (
             discriminant(&search),
@@ -102,8 +111,11 @@ impl Searches {
             return Woken::ToLead(search, Vec::new());
         }
         let (waker, mut woken) = oneshot::channel();
-        let present =
-            self.arrive(subject.clone(), search, Waiting { rank: part.rank(), viewer, deadline, waker });
+        let present = self.arrive(
+            subject.clone(),
+            search,
+            Waiting { rank: part.rank(), counted, viewer, deadline, waker },
+        );
         let patience = MAX_WAIT.min(deadline.saturating_duration_since(Instant::now()) / 4);
         if present < part.ranks()
             && let Ok(woken) = timeout(patience, &mut woken).await

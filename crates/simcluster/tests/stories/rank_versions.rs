@@ -220,6 +220,37 @@ fn ranks_that_resolve_a_sessions_lost_blocks_one_after_the_other_can_append() {
 }
 
 #[test]
+fn a_turn_that_only_one_rank_continues_by_keys_puts_none_ahead_in_their_searches() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let others = named("others", 0).await?;
+        for is_streamed in [false, true] {
+            let ranks = named(&format!("engine-{is_streamed}"), 0).await?;
+            store(&others, "chat", 4, 40).await?;
+            for cache in &ranks {
+                context(&cache.turn("chat").await?, is_streamed).await?;
+                others[0].free("chat").await?;
+            }
+            store(&others, "old", 4, 40).await?;
+            ensure!(lens([&ranks[0].resolve(keys(0..4)).await?]) == [40; 4]);
+            others[0].free("old").await?;
+            store(&others, "new", 4, 48).await?;
+            // Nor does a turn of the first rank free the others of the search that they owe.
+            ensure!(lens(&context(&ranks[0].turn("next").await?, is_streamed).await?) == [48; 4]);
+            for cache in &ranks[1..] {
+                ensure!(cache.resolve(keys(0..4)).await?.is_empty());
+                ensure!(lens(&context(&cache.turn("next").await?, is_streamed).await?) == [48; 4]);
+            }
+            for cache in &ranks {
+                ensure!(lens([&cache.resolve(keys(0..4)).await?]) == [48; 4]);
+            }
+            others[0].free("new").await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn an_open_that_has_failed_for_all_ranks_costs_their_later_turns_nothing() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(1)).await;

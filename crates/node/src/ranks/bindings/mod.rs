@@ -6,6 +6,8 @@
 //!    prefix can no longer be had. Neither depends on which searches belong together.
 //! 2. One that is gone and released yields only to a rank that owes it no search. So ranks that make the same searches
 //!    in the same order never get two versions in one of them, however they lag.
+//! 3. A turn's searches neither count nor owe, since ranks that make the same turn may make different ones.
+//!    Its [rounds](super::rounds) keep it to one version.
 //!
 //! Misses end once the ranks have asked equally often, once they search again after storing the key together, and
 //! at the latest [`MAX_LAG`] after the last view. Nothing here keeps bytes alive, since a free must hide them at once.
@@ -38,7 +40,7 @@ pub(super) struct Bindings {
 /// The ranks that are given one answer.
 #[derive(Clone, Copy)]
 pub(super) struct Readers {
-    /// A bit for each of them.
+    /// A bit for each of them whose search counts.
     pub(super) bits: u64,
     /// How many their engine has.
     pub(super) ranks: usize,
@@ -82,7 +84,7 @@ impl Bindings {
         self.now = now;
         if now >= self.swept + if self.all.len() < MAX_BINDINGS { LAG } else { 1 } {
             self.swept = now;
-            self.all.retain(|_, it| it.views > 0 || now < it.asked + LAG);
+            self.all.retain(|_, it| it.views > 0 || now < it.asked.max(it.given) + LAG);
             self.all.shrink_to(2 * self.all.len());
         }
     }
@@ -120,7 +122,9 @@ impl Bindings {
     /// Notes that `readers` have asked, and were given nothing.
     pub(super) fn miss(&mut self, readers: Readers, subject: Subject) {
         let (now, room) = (self.now, if readers.are_all() { 0 } else { MAX_BINDINGS / 2 });
-        if let Some(binding) = self.get_or_add(readers, subject, room) {
+        if readers.bits != 0
+            && let Some(binding) = self.get_or_add(readers, subject, room)
+        {
             binding.saved.iter_mut().for_each(|saved| saved.missed |= readers.bits);
             binding.count(readers, now);
         }
@@ -212,7 +216,7 @@ impl Binding {
         }
         self.saved.take_if(|saved| saved.version != version);
         (self.views, self.given) = (self.views + 1, now);
-        if self.count(readers, now) {
+        if readers.bits == 0 || self.count(readers, now) {
             return;
         }
         let own = readers.each().map(|rank| self.debts[rank].behind).min().expect("somebody has asked");
