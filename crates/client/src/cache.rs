@@ -119,7 +119,7 @@ impl Cache {
     /// The session's blocks in local memory, without moving it. [`Error::Miss`] if there is no such session.
     pub async fn read(&self, name: &str) -> Result<Blocks> {
         let request = JointRequest::Read(self.session_id(name)?, self.client.fetch_limit);
-        self.client.view(&self.namespace, request.by(self.client.part)).await
+        self.client.view(&self.namespace, request).await
     }
 
     /// Creates `child` on this host, sharing the first `blocks` of `parent`, or all of them.

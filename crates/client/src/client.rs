@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Part, Partition, Request, Response,
+    AdminRequest, ClusterMap, FetchLimit, JointRequest, MAX_LAG, NodeStatus, Part, Partition, Request,
+    Response,
 };
 use tensorkeel_core::{Error, Name, Namespace, Result};
+use tokio::time::Instant;
 
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
@@ -43,6 +45,8 @@ struct Endpoint {
     path: PathBuf,
     paging: Paging,
     current: Mutex<Arc<Connection>>,
+    /// When the connection before that one broke.
+    lost_at: Mutex<Option<Instant>>,
     /// Held while reconnecting, so that many callers make one connection.
     reconnecting: Arc<tokio::sync::Mutex<()>>,
 }
@@ -71,8 +75,8 @@ impl Client {
         let path = std::path::absolute(socket).map_err(|error| Error::Invalid(error.to_string()))?;
         let what = format!("connecting to {}: its node may be paused, or still starting", path.display());
         let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
-        let endpoint =
-            Endpoint { path, paging, current: Mutex::new(connection), reconnecting: Default::default() };
+        let (lost_at, reconnecting) = Default::default();
+        let endpoint = Endpoint { path, paging, current: Mutex::new(connection), lost_at, reconnecting };
         Ok(Self {
             endpoint: Arc::new(endpoint),
             timeout: DEFAULT_TIMEOUT,
@@ -188,11 +192,26 @@ impl Client {
     }
 
     /// A call that is answered by a view of blocks in `namespace`.
-    pub(crate) async fn view(&self, namespace: &Namespace, request: Request) -> Result<Blocks> {
+    pub(crate) async fn view(&self, namespace: &Namespace, request: JointRequest) -> Result<Blocks> {
+        let is_exact = matches!(&request, JointRequest::Search(it) if it.query().versions.is_some());
         let deadline = self.deadline();
         let connection = self.connection(deadline).await?;
-        let response = connection.call(request, Effect::Reads, deadline).await?;
-        self.blocks(connection, namespace, response, deadline).await
+        let response = connection.call(request.by(self.part), Effect::Reads, deadline).await?;
+        let blocks = self.blocks(connection, namespace, response, deadline).await?;
+        Ok(if is_exact { blocks } else { self.unless_in_doubt(blocks, deadline) })
+    }
+
+    /// `blocks`, whose versions the node has chosen, or a miss of them all if another rank may have other versions.
+    ///
+    /// A node that has restarted does not know what it gave to the ranks that were ahead of this one.
+    pub(crate) fn unless_in_doubt(&self, blocks: Blocks, deadline: Deadline) -> Blocks {
+        let (began, found) = (deadline.at - deadline.timeout, blocks.len() + blocks.arriving());
+        let is_early = || self.endpoint.lost_at.lock().is_some_and(|lost_at| began < lost_at + MAX_LAG);
+        if self.part.ranks() > 1 && found > 0 && is_early() {
+            blocks.none(found + blocks.missed())
+        } else {
+            blocks
+        }
     }
 
     /// The view in `response`, as far as it is sound.
@@ -236,6 +255,7 @@ impl Endpoint {
             let (_reconnecting, deadline) = (reconnecting, Deadline::after(timeout.max(DEFAULT_TIMEOUT)));
             let connection =
                 deadline.bound("reconnecting", Connection::open(&self.path, self.paging)).await??;
+            *self.lost_at.lock() = self.current.lock().wire.broken_at();
             let old = std::mem::replace(&mut *self.current.lock(), connection.clone());
             // Unmapping a dead node's arena frees all of its pages, which takes a while.
             tokio::task::spawn_blocking(|| drop(old));

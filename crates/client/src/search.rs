@@ -22,8 +22,10 @@ pub(crate) struct UnsentSearch {
 impl UnsentSearch {
     pub(crate) async fn view(self, client: &Client) -> Result<Blocks> {
         let (namespace, deadline) = (self.search.query().namespace.clone(), client.deadline());
+        let is_exact = self.search.query().versions.is_some();
         let (connection, response) = self.send(client).await?;
-        client.blocks(connection, &namespace, response, deadline).await
+        let blocks = client.blocks(connection, &namespace, response, deadline).await?;
+        Ok(if is_exact { blocks } else { client.unless_in_doubt(blocks, deadline) })
     }
 
     pub(crate) async fn send(self, client: &Client) -> Result<(Arc<Connection>, Response)> {

@@ -195,7 +195,8 @@ impl Session {
         let request = JointRequest::List(listing).by(self.client.part);
         let (response, namespace) =
             (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
-        self.client.blocks(connection, namespace, response, deadline).await
+        let blocks = self.client.blocks(connection, namespace, response, deadline).await?;
+        Ok(self.client.unless_in_doubt(blocks, deadline))
     }
 
     /// The handle with the changes that are known to have landed, and what is known of the others.

@@ -84,6 +84,7 @@ struct State {
     retired: bool,
     /// No more answers will come, and why.
     broken: Option<Arc<str>>,
+    broken_at: Option<Instant>,
     /// A call that had left in part was withdrawn, so nothing can follow.
     is_cut: bool,
     shedding: Shedding,
@@ -123,6 +124,11 @@ impl Wire {
 
     pub(crate) fn is_broken(&self) -> bool {
         self.state.lock().broken.is_some()
+    }
+
+    /// When it was found to be broken.
+    pub(crate) fn broken_at(&self) -> Option<Instant> {
+        self.state.lock().broken_at
     }
 
     pub(crate) fn unanswered(&self) -> usize {
@@ -334,6 +340,7 @@ impl State {
     /// Ends every call. Those that have not left whole are withdrawn, since their callers are told that nothing was written.
     fn fail(&mut self, reason: Arc<str>) {
         self.changes.clear();
+        self.broken_at.get_or_insert_with(Instant::now);
         let reason = self.broken.get_or_insert(reason);
         let mut waiters = Vec::from_iter(self.waiting.drain().map(|(_, waiter)| waiter));
         waiters.sort_unstable_by_key(|waiter| waiter.start);

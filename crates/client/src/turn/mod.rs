@@ -352,12 +352,7 @@ impl Turn {
         let query =
             Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), turn: self.place(0), ..query };
         let request = JointRequest::Search(Search::Stale(self.id.name.clone(), query, limit));
-        Ok(self
-            .cache
-            .client
-            .view(&self.id.namespace, request.by(self.cache.client.part))
-            .await?
-            .out_of(prompt.blocks()))
+        Ok(self.cache.client.view(&self.id.namespace, request).await?.out_of(prompt.blocks()))
     }
 
     async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32, known: u32) -> Result<Blocks> {

@@ -36,7 +36,8 @@ pub use operator::{
     Unlisted,
 };
 pub use part::{
-    Destination, EngineId, JointRequest, JointWrite, Listing, MAX_RANKS, Opening, Part, RankGroup, Search,
+    Destination, EngineId, JointRequest, JointWrite, Listing, MAX_LAG, MAX_RANKS, Opening, Part, RankGroup,
+    Search,
 };
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;

@@ -6,6 +6,7 @@
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ use crate::{
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
+/// How long what one rank was told is kept at least for those that have yet to ask.
+pub const MAX_LAG: Duration = Duration::from_secs(15);
 
 /// One rank's share of every block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

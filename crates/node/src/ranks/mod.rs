@@ -15,10 +15,9 @@ mod searches;
 mod writes;
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use tensorkeel_core::engine::{
-    Destination, InTurn, JointRequest, KeyRequest, Part, Request, Response, Search, SessionRequest,
+    Destination, InTurn, JointRequest, KeyRequest, MAX_LAG, Part, Request, Response, Search, SessionRequest,
 };
 use tensorkeel_core::{Result, SessionId};
 use tokio::time::Instant;
@@ -34,9 +33,6 @@ use self::writes::Writes;
 use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::sessions::Sessions;
-
-/// How long what one rank was told is kept at least for those that have yet to ask.
-const MAX_LAG: Duration = Duration::from_secs(15);
 
 pub(crate) struct Ranks {
     agreement: Rc<Agreement>,

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use tensorkeel_client::{Blocks, Cache, Error, Turn};
-use tensorkeel_simcluster::{Shape, Sim, story};
+use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, story};
 
 use crate::rank_outcomes::{named, store};
 use crate::ranks::{keys, open, parts};
@@ -283,6 +283,38 @@ fn an_open_that_has_failed_for_some_ranks_splits_no_later_turn() {
         replace(&others, "chat", 48).await?;
         for cache in &ranks[1..] {
             ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [40; 2]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restart_of_their_node_between_the_ranks_calls_mixes_no_versions() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (others, ranks) = (named("others", 1).await?, named("engine", 0).await?);
+        store(&others, "chat", 4, 40).await?;
+        let first = context(&ranks[0].turn("chat").await?, false).await?;
+        ensure!(lens(&first) == [40; 4] && ranks[0].resolve(keys(0..4)).await?.len() == 4);
+        sim.restart(0);
+        sim.ready().await?;
+        others[0].free("chat").await?;
+        store(&others, "chat", 4, 48).await?;
+
+        for (cache, is_streamed) in ranks[1..].iter().zip([false, true, false]) {
+            ensure!(lens(&context(&cache.turn("chat").await?, is_streamed).await?).is_empty());
+            for view in [cache.resolve(keys(0..4)).await?, cache.read("chat").await?] {
+                ensure!((view.len(), view.missed(), view.shed()) == (0, 4, false), "{view:?}");
+            }
+        }
+        let versions = Vec::from_iter(others[0].read("chat").await?.iter().map(|it| it.version()));
+        ensure!(ranks[1].resolve_exact(keys(0..4), &versions).await?.len() == 4);
+        ensure!(sim.client(0).cache(NAMESPACE)?.read("chat").await?.len() == 4);
+
+        drop(first);
+        sim.rest(16).await;
+        for cache in &ranks {
+            ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [48; 4]);
         }
         Ok(())
     });

@@ -1,19 +1,18 @@
-"""The ranks of one turn get two versions of a block if their node restarts between their calls.
+"""A rank gets another version than one holds from before their node's restart, if it asks over 15 s later.
 
-Both ranks make the same calls, and rank 0 keeps its view. It has found the prompt by its key. The node is
-killed and started again, and the request's retry on another host stores the prompt in the session. Rank 1
-begins the same turn within seconds, and is given that host's bytes.
+Rank 0 has found the prompt by its key, and keeps its view. The node is killed and started again, and the
+block is stored anew. Rank 1 misses for 15 s, and is then given the new bytes. A rank that first connects
+after the restart is given them at once.
 
-Promise: docs/ranks.md, "The ranks of one turn get one version of each block or a miss", and a restart
-"may cost time, but never a right answer".
+Promise: docs/ranks.md, "One version for all ranks": none other while the first is in any rank's view.
 
-Cause: `Contexts` and `Bindings` in ranks/ are only in the node's memory. Views outlast the node, but nothing
-tells its next life of them, and it does not hold back during its first `MAX_LAG`.
+Cause: views outlast the node, but nothing tells its next life of them. `Client::unless_in_doubt` covers only
+the time by which ranks may lag (journal/bugs/restart-mixes-a-held-version.md).
 
 In the control the node does not restart.
 """
 
-# Seconds: 10
+# Seconds: 25
 # Needs: nothing
 
 import time
@@ -27,7 +26,6 @@ def main():
             cluster.connect(0).cache(NAMESPACE, rank=it, ranks=2, engine="e", any_ranks=True) for it in (0, 1)
         ]
         cluster.connect(0).cache(NAMESPACE).open("earlier").append([b"key"], [b"aa"])
-        began = time.monotonic()
         first = ranks[0].turn("chat").resolve([b"key"])
         require(len(first) == 1, "rank 0 has missed the prompt")
         if not IS_CONTROL:
@@ -35,11 +33,10 @@ def main():
             cluster.restart(0)
             cluster.wait_ready()
         cluster.connect(1).cache(NAMESPACE).open("chat").append([b"key"], [b"bb"])
+        time.sleep(16)
         second = ranks[1].turn("chat").resolve([b"key"])
-        lag = time.monotonic() - began
-        require(lag < 15, "rank 1 is too late")
         parts = [bytes(block.data) for view in (first, second) for block in view]
-    print(f"{lag:.1f} s apart, the ranks hold the parts {parts}")
+    print(f"the ranks hold the parts {parts}")
     return int(len(set(parts)) > 1)
 
 
