@@ -89,6 +89,21 @@ impl Unsent {
         Self { repeated: self.blocks.len().min(count as usize), ..self.clone() }
     }
 
+    /// The same blocks, whose first `count` need no memory if they are those of `listed`.
+    pub(crate) async fn over(mut self, listed: Blocks, count: usize) -> Self {
+        outcome_of(tokio::task::spawn_blocking(move || {
+            let pairs = self.blocks.iter().zip(listed.iter()).take(count);
+            let same =
+                pairs.take_while(|((key, data), it)| key.as_bytes() == it.stored_key() && data == it.data());
+            if same.count() < count {
+                return self;
+            }
+            self.bytes -= self.blocks.drain(..count).map(|(_, data)| data.len()).sum::<usize>();
+            self.after(vec![listed], count)
+        }))
+        .await
+    }
+
     /// The key and the whole length of each block that would be copied, unless others precede them.
     pub(crate) fn outline(&self) -> Vec<(Key, u32)> {
         let blocks = self.blocks.iter().filter(|_| !self.are_in_place);

@@ -11,6 +11,7 @@ use tensorkeel_core::engine::{
     Request, Response, SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
+use tokio::time::Instant;
 
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
@@ -307,12 +308,36 @@ impl Session {
             count => Some(Box::pin(send(unsent.repeating(count))).await),
         };
         let (versions, response) = match repeat {
+            None if !is_alone => match send(unsent.clone()).await {
+                Err(full @ Error::Full(_)) => {
+                    let Some(in_place) = Box::pin(self.in_place(at, unsent, deadline)).await else {
+                        return Err(full);
+                    };
+                    // The ranks are out of step if only some have repeated their parts.
+                    let is_refusal = |it: &Error| matches!(it, Error::Unavailable(_) | Error::Miss(_));
+                    let outcome = Box::pin(send(in_place)).await;
+                    outcome.map_err(|error| if is_refusal(&error) { full } else { error })
+                }
+                outcome => outcome,
+            },
             None | Some(Err(Error::Miss(_))) => send(unsent).await,
             Some(outcome) => outcome,
         }?;
         let after = answered!(response, Response::Session(handle) => handle)?;
         self.shared.length.confirm(after.len);
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })
+    }
+
+    /// What a rank sends for a repeat that has no room, unless the session has no such blocks from `at` on.
+    ///
+    /// All ranks must ask. One whose parts differ is given `unsent` as it is, so that the others do not wait for it.
+    async fn in_place(&self, at: u32, unsent: Unsent, deadline: Deadline) -> Option<Unsent> {
+        let count =
+            self.overlap(at, &unsent, deadline).await.ok().map(|it| it.repeated).filter(|it| *it > 0)?;
+        let left = deadline.at.saturating_duration_since(Instant::now());
+        let listed = self.with_timeout(left / 2).resolve_first(at + count).await;
+        let Ok(listed) = listed else { return Some(unsent) };
+        deadline.bound("comparing blocks", unsent.over(listed.after(at), count as usize)).await.ok()
     }
 
     /// Whether the blocks from `at` on are what keeps `unsent` out for ever.

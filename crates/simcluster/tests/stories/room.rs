@@ -210,3 +210,32 @@ fn a_turn_of_several_ranks_cuts_first_too() {
         crate::ranks::expect(&engine, "agent", 20..30, 256 << 10).await
     });
 }
+
+#[test]
+fn the_repeat_of_several_ranks_needs_no_room() {
+    use crate::ranks::{all_stored, engine, expect, open, parts};
+    const PART: usize = 128 << 10;
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let engine = engine(0).await?;
+        let handles = open(&engine, "agent").await?;
+        // The rank `odd` sends other bytes.
+        let append = async |numbers: std::ops::Range<u64>, odd: usize| {
+            let calls = handles.iter().enumerate().map(async |(rank, handle)| {
+                let parts = parts(if rank == odd { 9 } else { rank }, numbers.clone(), PART);
+                handle.append_at(numbers.start as u32, parts).await.map(drop)
+            });
+            futures::future::join_all(calls).await
+        };
+        for numbers in [0..1, 1..11, 1..11] {
+            all_stored(append(numbers, usize::MAX).await)?;
+        }
+        for odd in [0, 2] {
+            let outcomes = append(1..11, odd).await;
+            anyhow::ensure!(outcomes.iter().all(|it| matches!(it, Err(Error::Full(_)))), "{outcomes:?}");
+        }
+        all_stored(append(1..11, usize::MAX).await)?;
+        all_stored(append(11..12, usize::MAX).await)?;
+        expect(&engine, "agent", 0..12, PART).await
+    });
+}
