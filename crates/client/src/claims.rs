@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::connection::Connection;
 use crate::weights::RESTART_POLL;
-use crate::wire::Wire;
+use crate::wire::{Lost, Reply, Wire};
 use crate::{Result, Weights, handshake};
 
 /// Keeps prunes from the version of each model that was loaded last, until this and its clones are dropped.
@@ -41,6 +42,22 @@ struct Claimed {
     loaded: BTreeMap<ModelName, (u64, VersionName)>,
     /// The one that gave the weights of the last claim.
     connection: Weak<Connection>,
+}
+
+type Versions = BTreeSet<(ModelName, VersionName)>;
+
+/// What each of those that share a connection has claimed on it. The node keeps only one set for them all.
+#[derive(Default)]
+pub(crate) struct Claimants {
+    last_id: AtomicU64,
+    versions: Mutex<BTreeMap<u64, Versions>>,
+}
+
+/// One of some [`Claimants`]. The connection may outlast it, so it takes its versions back when it is dropped.
+struct Claimant<'a> {
+    wire: &'a Wire,
+    all: &'a Claimants,
+    id: u64,
 }
 
 impl Claims {
@@ -98,9 +115,30 @@ impl Drop for Unfinished {
 }
 
 impl Claimed {
-    fn snapshot(&self) -> (u64, BTreeSet<(ModelName, VersionName)>) {
+    fn snapshot(&self) -> (u64, Versions) {
         let loaded = self.loaded.iter().map(|(model, (_, version))| (model.clone(), version.clone()));
         (self.last_number, loaded.chain(self.loading.values().cloned()).collect())
+    }
+}
+
+impl<'a> Claimant<'a> {
+    fn new(wire: &'a Wire, all: &'a Claimants) -> Self {
+        Self { wire, all, id: all.last_id.fetch_add(1, Relaxed) }
+    }
+
+    fn replace(&self, versions: Versions) -> Result<Reply<'a>, Lost> {
+        // The lock keeps the calls in the order of their sets.
+        let mut all = self.all.versions.lock();
+        all.insert(self.id, versions);
+        all.retain(|_, versions| !versions.is_empty());
+        let union = all.values().flatten().cloned().collect();
+        self.wire.call(Request::Weights(WeightsRequest::Claim(union)), u64::MAX)
+    }
+}
+
+impl Drop for Claimant<'_> {
+    fn drop(&mut self) {
+        drop(self.replace(Versions::new()));
     }
 }
 
@@ -115,8 +153,9 @@ async fn keep_telling(socket: PathBuf, mut claimed: watch::Receiver<Claimed>, to
 async fn tell_one_life(socket: &Path, claimed: &mut watch::Receiver<Claimed>, told: &watch::Sender<u64>) {
     let own = handshake::hello(socket).await.ok().and_then(|it| Wire::start(it.0, it.1.protocol).ok());
     if let Some((wire, task)) = own {
+        let alone = Claimants::default();
         tokio::select! {
-            () = tell(&wire, claimed, told) => wire.retire(),
+            () = tell(Claimant::new(&wire, &alone), claimed, told) => wire.retire(),
             _ = task => {}
         }
         return;
@@ -128,19 +167,15 @@ async fn tell_one_life(socket: &Path, claimed: &mut watch::Receiver<Claimed>, to
         }
     };
     tokio::select! {
-        () = tell(&borrowed.wire, claimed, told) => {}
-        () = end => return,
-    }
-    // That connection may outlast the claims.
-    if claimed.has_changed().is_err() {
-        drop(borrowed.wire.call(Request::Weights(WeightsRequest::Claim(BTreeSet::new())), u64::MAX));
+        () = tell(Claimant::new(&borrowed.wire, &borrowed.claimants), claimed, told) => {}
+        () = end => {}
     }
 }
 
-async fn tell(wire: &Wire, claimed: &mut watch::Receiver<Claimed>, told: &watch::Sender<u64>) {
+async fn tell(claimant: Claimant<'_>, claimed: &mut watch::Receiver<Claimed>, told: &watch::Sender<u64>) {
     loop {
         let (number, versions) = claimed.borrow_and_update().snapshot();
-        let Ok(reply) = wire.call(Request::Weights(WeightsRequest::Claim(versions)), u64::MAX) else {
+        let Ok(reply) = claimant.replace(versions) else {
             return;
         };
         let Ok(Ok(_)) = reply.await else { return };

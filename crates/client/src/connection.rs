@@ -13,6 +13,7 @@ use tensorkeel_memory::{Filler, Mapping, Tenancy};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout_at};
 
+use crate::claims::Claimants;
 use crate::deadline::Deadline;
 use crate::handshake::{self, Paging};
 use crate::length::Length;
@@ -27,6 +28,7 @@ pub(crate) struct Connection {
     pub(crate) welcome: Welcome,
     pub(crate) mapping: Mapping,
     pub(crate) filler: Filler,
+    pub(crate) claimants: Claimants,
     tenancy: Option<Tenancy>,
     /// Read for each connection, since a process that was restored has another.
     clock_offset_us: i64,
@@ -47,7 +49,8 @@ impl Connection {
             handshake::greet(path, paging).await?;
         let (wire, task) =
             Wire::start(socket, welcome.protocol).map_err(|error| Error::Unavailable(error.to_string()))?;
-        let this = Arc::new(Self { wire, welcome, mapping, filler, tenancy, clock_offset_us });
+        let claimants = Claimants::default();
+        let this = Arc::new(Self { wire, welcome, mapping, filler, claimants, tenancy, clock_offset_us });
         tokio::spawn(Self::reclaim_after(Arc::downgrade(&this), task));
         Ok(this)
     }

@@ -197,3 +197,26 @@ fn any_node_prunes_what_was_saved_after_another_had_missed_a_host() {
         Ok(())
     });
 }
+
+#[test]
+fn two_sets_of_claims_that_share_a_connection_keep_their_own_versions() {
+    story(async || {
+        let (sim, first, second) =
+            (Sim::start(Shape::in_memory(3)).await, Claims::default(), Claims::default());
+        for version in ["1", "2", "3"] {
+            publish(&sim, 0, version, version).await?;
+        }
+        let engine = sim.client(2);
+        // No further connection can be made.
+        fs::remove_file("/run/host-2")?;
+        first.claim(&engine.weights(MODEL, "1").await?).await?;
+        second.claim(&engine.weights(MODEL, "2").await?).await?;
+        sim.rest(1).await;
+        assert!(prune(&sim, 0).await?.is_empty());
+
+        drop(second);
+        sim.rest(1).await;
+        assert_eq!(prune(&sim, 0).await?, ["2"]);
+        Ok(())
+    });
+}
