@@ -11,3 +11,5 @@
 **Test.** `test_a_rank_without_a_tower_is_no_witness_against_one_that_has_it`.
 
 **Cost.** None.
+
+**Why the miss stays.** The replica could vouch for the language model alone. But one namespace holds the blocks of requests with pictures too, so the switched engine would share what an unchecked tower has computed with engines that start later. A right fix needs a namespace for each, which the picker and KV events do not know.
