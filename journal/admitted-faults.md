@@ -188,7 +188,7 @@ Each is described as it was then, and some rows overlap.
 | tenants-escape-namespace-quota | A namespace's quota, `cache.sessions()` and `watch` leave out tenants, so freeing all that is listed leaves their sessions | fixed | [The entry](bugs/tenants-escape-namespace-quota.md) |
 | tenants-evict-each-other | Without quotas one tenant's flood evicts the others, and a quota command removes the limit that it does not repeat | no bug | By reading: only quotas promise to keep tenants apart. The command's help and docs/tenants.md say that it sets both limits |
 | tenants-first-turn-is-not-cached | A node begins with the quota divided by the number of nodes, so in a large cluster a long first turn is not cached | fixed | [Later turns are cached](bugs/tenants-share-forgets-its-demand.md). The first is still refused, as the manual says |
-| sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | open | `sglang-stops-storing-for-everybody` |
+| sglang-stops-storing-for-everybody | One request that names a tenant stops that engine from storing most requests with media, its buffer mode and its decode offload | open | `sglang-stops-storing-for-everybody`. Buffer mode is [fixed](bugs/sglang-stops-storing-for-everybody.md) |
 | kv-events-store-prompts | Turning on vLLM's KV events stores prompts' tokens where any user of a node can read them, and shared ones outlast a free | not yet tried |  |
 | data-at-rest-is-plain | The cache on disk is plain by default, and a key leaves older records, weights, and sessions' and tenants' names plain | no bug | By reading: Only the cache's records are promised encryption, once a key is given. docs/security.md and docs/tenants.md say so |
 | flash-keeps-freed-blocks | Freed blocks stay in the flash without `discard` or `fstrim`, which the page on erasure does not say | no bug | By reading, the page was wrong: a node can only discard. docs/tenants.md now says what the flash needs to forget |

@@ -1,37 +1,28 @@
-"""In SGLang's buffer mode, one request that names a tenant stops the engine from storing anybody's pages.
+"""Once a request has named a tenant, SGLang stores no pages of anybody's requests with media.
 
-E23: SGLang shares pages by their keys. A write of that mode has no node of the tree, so it has no salt, and
-`sglang_tenants._after_operation` leaves out all such writes once any request has named a tenant, until the
-engine restarts. The control's request has a salt that names none.
+E23: SGLang shares pages by their keys. It replaces the salt of such a request by a hash, which does not tell
+the tenant, and `sglang_tenants._after_operation` leaves those writes out until the engine restarts.
+SGLang's request, tree and operation are stand-ins. The control's request has a salt that names no tenant.
 """
 
-# Seconds: 90
+# Seconds: 5
 # Needs: engines
 
-from harness.models import TINY
-from harness.process import running
-from harness.sglang_server import Sglang
-from scene import IS_CONTROL, exit_with, require, within
-from support import cluster_of, prompt
+from types import SimpleNamespace
+
+from scene import IS_CONTROL, exit_with
+from tensorkeel.engines import sglang_tenants
 
 
 def main():
-    flags = ["--hicache-host-memory-mode", "buffer_only"]
-    with cluster_of(1) as cluster, running(Sglang(TINY, cluster.socket(0), flags=flags)) as (engine,):
-        watch = cluster.connect(0).cache(engine.namespace).watch()
-
-        def stores(name, **options):
-            engine.generate(prompt(name), **options)
-            is_stored = within(watch.changes, 8)
-            while within(watch.changes, 2):
-                pass
-            return is_stored
-
-        require(stores("before"), "nothing is stored")
-        stores("salted", cache_salt="acme" if IS_CONTROL else "tenant:acme")
-        stored = sum(stores(f"after {index}") for index in range(2))
-    print(f"{stored} of 2 later requests without a salt were stored")
-    return int(not stored)
+    request = SimpleNamespace(_user_cache_salt="acme" if IS_CONTROL else "tenant:acme")
+    sglang_tenants._after_request(None, request)
+    tree = SimpleNamespace(prefetch_anchor_info=lambda node: (None, "sglang-mm-picture"))
+    cache, operation = SimpleNamespace(tree_core=tree, is_write_back=False), SimpleNamespace()
+    sglang_tenants._around_node(lambda *_: sglang_tenants._after_operation(None, operation), cache, 1)
+    used = sglang_tenants._around_write(lambda *_: sglang_tenants.own("model"), None, operation)
+    print(f"a later request with a picture and no salt is stored in {used}")
+    return int(used is None)
 
 
 if __name__ == "__main__":

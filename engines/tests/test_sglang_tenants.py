@@ -30,6 +30,21 @@ def test_under_write_back_a_tenants_pages_are_stored_at_once_and_not_when_they_a
         assert stored_keys(site, prompt("other 0"))
 
 
+def test_in_buffer_mode_a_tenants_pages_are_its_own_and_others_are_still_stored():
+    flags = ["--hicache-host-memory-mode", "buffer_only"]
+    with cluster_of(1) as cluster, running(Sglang(TINY, cluster.socket(0), flags=flags)) as (engine,):
+        own, plain = (cluster.connect(0).cache(engine.namespace, tenant=it) for it in ("acme", None))
+        site, secret, later = SimpleNamespace(cache=plain, parts=8), prompt("secret"), prompt("later")
+
+        cold, _ = engine.generate(secret, cache_salt="tenant:acme")
+        engine.generate(later, 1)
+
+        assert stored_keys(site, later)
+        assert plain.prefix_len(stored_keys(site, secret, "tenant:acme", own), timeout=60) == 0
+        send_when_idle(engine, "POST", "/flush_cache")
+        assert engine.generate(secret, cache_salt="tenant:acme") == (cold, 640)
+
+
 @pytest.mark.parametrize("has_tenants", [False, True])
 @pytest.mark.parametrize("has_node", [False, True])
 def test_a_write_that_may_be_a_tenants_is_left_out(monkeypatch, has_tenants, has_node):

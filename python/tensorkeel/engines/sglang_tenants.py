@@ -37,6 +37,11 @@ def register() -> None:
             _around_node,
             HookType.AROUND,
         ),
+        (
+            "mem_cache.buffer_mode.pipeline.BufferModePipeline.finish_backup_ack",
+            _around_staged,
+            HookType.AROUND,
+        ),
         ("mem_cache.unified_radix_cache.UnifiedRadixCache.insert", _after_insert, HookType.AFTER),
         (f"{plain}.StorageOperation.__init__", _after_operation, HookType.AFTER),
         (f"{plain}.HiCacheController._page_backup_or_log", _around_write, HookType.AROUND),
@@ -66,6 +71,12 @@ def _around_node(back_up: Callable[..., Any], cache: Any, node_id: Any) -> Any:
     _, salt = cache.tree_core.prefetch_anchor_info(node_id)
     is_late = cache.is_write_back and tenants.is_meant(salt) and _in_use.get() != node_id
     return _with(salt, is_late, lambda: back_up(cache, node_id))
+
+
+def _around_staged(store: Callable[..., Any], pipeline: Any, ack_id: int) -> Any:
+    """Buffer mode keeps the node locked until this call, which makes its write."""
+    node_id = pipeline.ongoing_write_through[ack_id].intent.snapshot.node_id
+    return _around_node(lambda *_: store(pipeline, ack_id), pipeline._cache, node_id)
 
 
 def _after_insert(result: Any, cache: Any, params: Any) -> None:
