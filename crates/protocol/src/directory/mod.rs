@@ -378,10 +378,11 @@ impl Directory {
         situation!(self, now).is_isolated()
     }
 
-    /// The same, once all that it asks have had the time to answer.
+    /// Whether it has found all other hosts silent, although it needs one or one may serve a shard without it.
     pub fn hears_nobody(&self, now: Time) -> bool {
         let situation = situation!(self, now);
-        situation.is_isolated() && (situation.group.decided || situation.group.probed.is_empty())
+        (situation.is_isolated() || situation.shares_shards_with_the_silent())
+            && (situation.group.decided || situation.group.probed.is_empty())
     }
 
     /// Whether a shard has dropped a request because it knows of another life of this node. Only a restart mends that.

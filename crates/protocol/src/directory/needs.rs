@@ -124,6 +124,14 @@ impl Situation<'_> {
                 && !asked().any(|owner| self.answers(owner))
     }
 
+    /// Whether no host that this node asks answers, and some shard has a member on another host.
+    pub(super) fn shares_shards_with_the_silent(&self) -> bool {
+        let host = |node: NodeId| self.topology.member(node.key).map(|member| &member.host);
+        self.group.backups.is_empty()
+            && !self.group.probed.is_empty()
+            && self.topology.shards().flat_map(|it| it.members()).any(|it| host(it) != host(self.settings.me))
+    }
+
     /// Whether an owner on another host has no backup, and could have this node. One that is silent cannot.
     pub(super) fn is_awaited_as_backup(&self) -> bool {
         let Some(me) = self.topology.member(self.settings.me.key).filter(|me| me.may_keep_shards()) else {

@@ -499,6 +499,28 @@ fn hosts_that_are_cut_off_together_mark_what_they_serve_after_a_drop() {
 }
 
 #[test]
+fn one_of_two_hosts_marks_what_it_serves_while_the_other_may_have_dropped_it() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        sim.cache(0).put(blocks(0..8)).await?;
+        assert!(!sim.cache(1).resolve(&keys(0..8)).await?.stale());
+        sim.isolate(1);
+        sim.rest(10).await;
+
+        let report = sim.cache(0).drop_and_report().await?;
+        sim.cache(0).put(blocks(10..18)).await?;
+
+        assert_eq!(report.unreachable, [sim.client(1).node()]);
+        let found = sim.cache(1).resolve(&keys(0..8)).await?;
+        assert_eq!((found.len(), found.stale()), (8, true));
+        // The host that has taken every shard knows of all drops.
+        let found = sim.cache(0).resolve(&keys(10..18)).await?;
+        assert_eq!((found.len(), found.stale()), (8, false));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_host_that_is_cut_off_marks_what_it_serves_after_a_drop() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;
