@@ -10,7 +10,7 @@ use tensorkeel_core::engine::{
     Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Listing, Outline, Overlap, Part, Rank,
     Request, Response, SessionRequest,
 };
-use tensorkeel_core::{ClusterId, Error, Key, KeyList, Name, Result, SessionId, Version};
+use tensorkeel_core::{ClusterId, Error, Key, KeyHash, KeyList, Name, Result, SessionId, Version};
 use tokio::time::Instant;
 
 use crate::connection::{Connection, Effect, answered};
@@ -233,13 +233,17 @@ impl Session {
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
 
-    /// How many of `blocks` are sure to be the session's own from position `at` on, or lie beyond its end.
+    /// How many of `blocks` are sure to be the session's own from position `at` on, or lie beyond its end or its last equal key.
     pub(crate) async fn agreeing(&self, at: u32, blocks: &Blocks) -> Result<u32> {
         let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
         let connection = self.client.connection(deadline).await?;
         let (handle, _) = self.as_landed(&connection, deadline).await?;
-        let versions = blocks.iter().map(|block| block.version()).collect();
-        let request = Request::Session(SessionRequest::Agreeing { session, handle, at, versions });
+        let blocks = blocks.iter().map(|block| {
+            let key = self.client.part.stored_key(Key::new(block.key())?)?;
+            Ok((KeyHash::of(key.as_bytes()), block.version()))
+        });
+        let blocks = blocks.collect::<Result<_>>()?;
+        let request = Request::Session(SessionRequest::Agreeing { session, handle, at, blocks });
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
 

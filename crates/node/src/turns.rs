@@ -89,8 +89,8 @@ impl Turns {
                     .map(Response::Count)
                     .map_err(|_| Error::Unavailable(format!("no holder of {session} answered")))
             }
-            SessionRequest::Agreeing { session, handle, at, versions } => {
-                Ok(Response::Count(sessions.agreeing(&session, &handle, at, &versions)))
+            SessionRequest::Agreeing { session, handle, at, blocks } => {
+                Ok(Response::Count(sessions.agreeing(&session, &handle, at, &blocks)))
             }
             SessionRequest::Read(session, limit) => {
                 sessions.read(engine, &session, purpose(limit), deadline).await.map(Response::View)

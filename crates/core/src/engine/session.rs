@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{FetchLimit, NewBlocks, PinId, Query};
-use crate::{Key, Name, SessionId, Slot, Stamp, Version};
+use crate::{Key, KeyHash, Name, SessionId, Slot, Stamp, Version};
 
 /// What an engine can ask about a session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,16 +86,16 @@ pub enum SessionRequest {
     Prepare(SessionId, Name),
     /// Answers what an append over listed blocks could do without. It waits for the session's earlier changes.
     Overlap(Outline),
-    /// Answers how many of these versions may follow a handle's first blocks: it is sure to list them there, or has ended.
+    /// Answers how many of these blocks may follow a handle's first ones: it is sure to list them there, or other keys, or has ended.
     Agreeing {
         /// The session.
         session: SessionId,
         /// Which of its epochs.
         handle: Handle,
-        /// The position of the first version.
+        /// The position of the first block.
         at: u32,
-        /// Those of consecutive blocks.
-        versions: Vec<Version>,
+        /// The stored keys and the versions of consecutive blocks.
+        blocks: Vec<(KeyHash, Version)>,
     },
 }
 

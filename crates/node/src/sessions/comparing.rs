@@ -18,26 +18,33 @@ impl Sessions {
         wants.unwrap_or_default()
     }
 
-    /// How many of `versions` the chunks' ids show to be those of `handle` from `at` on. Beyond its end, any will do.
+    /// How many of `blocks` the chunks' ids show to be those of `handle` from `at` on.
+    ///
+    /// Beyond its end any will do, and so from a chunk on that begins with another key.
     pub(crate) fn agreeing(
         &self,
         session: &SessionId,
         handle: &Handle,
         at: u32,
-        versions: &[Version],
+        blocks: &[(KeyHash, Version)],
     ) -> u32 {
         let count = self.holdings.with_copy(session, |copy| {
-            let (mut end, mut rest) = (0, versions);
+            let (mut end, mut rest) = (0, blocks);
             for chunk in copy.prefix(copy.blocks_of(handle)) {
+                if end >= at && rest.first().is_some_and(|(key, _)| *key != chunk.first_key) {
+                    break;
+                }
                 end += chunk.blocks;
                 if end > at {
                     match rest.split_at_checked(chunk.blocks as usize) {
-                        Some((own, others)) if ChunkId::of(own.iter().copied()) == chunk.id => rest = others,
-                        _ => return versions.len() - rest.len(),
+                        Some((own, others)) if ChunkId::of(own.iter().map(|it| it.1)) == chunk.id => {
+                            rest = others
+                        }
+                        _ => return blocks.len() - rest.len(),
                     }
                 }
             }
-            versions.len() - if copy.is_current(handle) { 0 } else { rest.len() }
+            blocks.len() - if copy.is_current(handle) { 0 } else { rest.len() }
         });
         count.unwrap_or(0) as u32
     }

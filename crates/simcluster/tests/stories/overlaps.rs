@@ -253,6 +253,37 @@ fn a_turn_finds_the_lost_blocks_of_its_session_by_their_keys_but_no_other_versio
 }
 
 #[test]
+fn a_turn_finds_by_their_keys_the_blocks_with_which_its_prompt_leaves_a_lost_chunk() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        // After how many blocks the session has others than the prompt.
+        let cases = [10, 0].into_iter().flat_map(|it| [(it, false), (it, true)]);
+        let cases = Vec::from_iter((0..).step_by(1000).zip(cases));
+        for &(first, (same, _)) in &cases {
+            let session = sim.cache(0).open(&format!("agent-{first}")).await?;
+            if same > 0 {
+                session.append(blocks(first..first + same)).await?;
+            }
+            session.append(blocks(first + 500..first + 502)).await?;
+            sim.cache(1).put(blocks(first..first + 30)).await?;
+        }
+        sim.restart(0);
+        sim.ready().await?;
+
+        for (first, (_, is_streamed)) in cases {
+            let (name, cache) = (format!("agent-{first}"), sim.cache(1 + usize::from(is_streamed)));
+            let (found, turn) = context(&cache, &name, &keys(first..first + 31), is_streamed).await?;
+            assert!(found == bytes_of(first..first + 30), "{} blocks of {name}", found.len());
+
+            turn.append(30, blocks(first + 30..first + 31)).await?;
+            let stored = sim.cache(3).read(&name).await?;
+            assert!(stored.iter().map(|block| block.data()).eq(bytes_of(first..first + 31)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_free_leaves_a_put_that_another_host_has_run_into_after_its_miss() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;
