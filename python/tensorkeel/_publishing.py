@@ -40,9 +40,9 @@ def _describe(name: str, tensor: Any) -> NewTensor:
         raise TypeError(f"{name} is no dense tensor with plain data")
     else:
         flat = tensor.detach().cpu().resolve_conj().resolve_neg().contiguous().view(-1)
-        # FSDP frees a tensor by resizing its storage. `numpy` would forbid that for good, and a bare address
-        # would dangle in a publish that is asynchronous or has timed out.
-        if flat.data_ptr() == tensor.data_ptr() and flat.untyped_storage().resizable():
+        # Other threads read it later, when the trainer may have changed or freed it. And FSDP frees a
+        # tensor by resizing its storage, which `numpy` would forbid for good.
+        if flat.data_ptr() == tensor.data_ptr():
             flat = flat.clone()
         # A tensor with one element or none counts as contiguous whatever its stride is.
         data = flat.as_strided(flat.shape, (1,)).view(sys.modules["torch"].uint8).numpy()

@@ -130,6 +130,27 @@ def test_a_trainer_can_free_what_it_has_published(client: tk.Client) -> None:
         assert model.tensors["w"].numpy().tolist() == [1] * 4
 
 
+def test_a_trainer_can_go_on_while_tensors_that_it_does_not_own_are_published(
+    shared_cluster: tk.LocalCluster,
+) -> None:
+    torch = pytest.importorskip("torch")
+    tensor = torch.from_numpy(np.ones(MIB, np.float32))
+
+    async def train() -> None:
+        client = await tensorkeel.aio.connect(shared_cluster.socket(0))
+        publish = asyncio.create_task(client.publish("stepped", "1", {"w": tensor}, timeout=TIMEOUT_S))
+        await asyncio.sleep(0)
+        while not publish.done():
+            tensor.add_(1)
+            await asyncio.sleep(0)
+        await publish
+
+    asyncio.run(train())
+
+    with shared_cluster.connect(0).weights("stepped", "1", timeout=TIMEOUT_S) as model:
+        assert (model.tensors["w"].numpy() == 1).all()
+
+
 def test_a_tensor_whose_shard_will_not_come_is_missed_and_not_absent() -> None:
     files = {
         f"{at:02}.safetensors": safetensors({f"w{at}": ("U8", (MIB,), os.urandom(MIB))}) for at in range(16)
