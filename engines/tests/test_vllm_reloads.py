@@ -3,6 +3,7 @@
 import json
 import shutil
 from types import SimpleNamespace
+from urllib.error import HTTPError
 
 import pytest
 import torch
@@ -75,3 +76,29 @@ def test_a_third_of_a_fused_tensor_is_missed(site):
     site.plain.generate(tokens := prompt("gap"), tokens=1)
     site.plain.forget()
     assert site.plain.generate(tokens, tokens=1).cached_tokens == 0
+
+
+def test_a_reload_that_goes_on_where_a_failed_one_has_stopped_is_not_trusted():
+    # This model takes a second reload, as DeepSeek and GLM do. Llama refuses it.
+    settings = {"architectures": ["MiniCPMForCausalLM"], "scale_emb": 1, "scale_depth": 2}
+    files = {it.name: it.read_bytes() for it in TINY.iterdir() if it.suffix != ".safetensors"}
+    settings = json.loads(files["config.json"]) | settings | {"dim_model_base": 128}
+    files["config.json"] = json.dumps(settings).encode()
+    old, new = (load_file(it / "model.safetensors") for it in (TINY, TINY_RETRAINED))
+    stray = {"model.layers.0.self_attn.q_norm.weight": old["model.norm.weight"]}
+    with cluster_of(2) as cluster:
+        client, flags = cluster.connect(0), ["--load-format", "tensorkeel", *connector()]
+        for version, tensors in {"1": old, "2": new | stray, "3": new}.items():
+            client.publish("policy", version, tensors | files, timeout=300)
+        first, bad, good = (checkout(client, "policy", version) for version in "123")
+        with running(Vllm(first, cluster.socket(0), flags)) as (engine,):
+            with engine.paused():
+                with pytest.raises(HTTPError):
+                    engine.reload(bad)
+                engine.reload(good)
+
+            assert engine.generate(stored_by(engine)[0]).cached_tokens == 0
+            until(lambda: ALARM in engine.log)
+
+            engine.switch_to(good)
+            assert engine.generate(stored_by(engine)[0]).cached_tokens == WHOLE

@@ -26,12 +26,15 @@ class Reload:
         self._model = model
         self._is_full: dict[torch.nn.Module, bool] = {}
         """Of each layer that has been loaded, whether it got as many numbers as it has room for."""
+        self._resumed: set[torch.nn.Module] = set()
+        """The layers that a failed load has begun. vLLM counts on from there, and drops the rest."""
 
     @contextmanager
     def following(self) -> Iterator[None]:
         from vllm.model_executor.model_loader.reload import layerwise
 
         process = layerwise._layerwise_process
+        self._resumed = {it for it in self._model.modules() if layerwise.get_layerwise_info(it).load_numel}
 
         def note_and_process(layer: torch.nn.Module, info: Any) -> None:
             self._is_full[layer] = info.load_numel >= info.load_numel_total
@@ -67,7 +70,7 @@ class Reload:
             if is_full or not lacked_tensors or isinstance(layer, VocabParallelEmbedding)
         ]
         layers += filter(is_deferred_attention_layer, self._model.modules())
-        filled = {id(it) for layer in layers for it in layer.parameters(recurse=False)}
+        filled = {id(it) for layer in {*layers} - self._resumed for it in layer.parameters(recurse=False)}
         names = [
             name
             for name, it in self._model.named_parameters()
