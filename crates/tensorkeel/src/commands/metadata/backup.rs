@@ -56,14 +56,13 @@ pub(super) struct RestoreArgs {
 
 pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<()> {
     let (catalog, file) = (args.catalog.connect()?, follow_links(std::path::absolute(&args.file)?)?);
-    // From before etcd is read, or the slower of two would take the other's file for a sign that etcd has gone backwards.
+    // From before etcd is read, or the slower of two could replace the other's file with an older one.
     let turn = take_turn(&file.with_added_extension("lock")).await?;
-    let backup = catalog.back_up().await?;
+    let (backup, kept) = take_backup(&file, &catalog).await?;
     let draft = match turn {
         Some(_) => file.with_added_extension("new"),
         None => file.with_added_extension(format!("new-{}", std::process::id())),
     };
-    let kept = protect(&file, &backup, &catalog).await?;
     let write = || {
         let mut out = File::create(&draft)?;
         out.write_all(&backup.encode())?;
@@ -74,6 +73,25 @@ pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<
     write().with_context(|| format!("cannot write {}", file.display()))?;
     output.print(&Saved { file, versions: backup.versions(), kept });
     Ok(())
+}
+
+/// A backup that may replace `file`, and what [`protect`] has kept.
+async fn take_backup(file: &Path, catalog: &Catalog) -> anyhow::Result<(Backup, Option<PathBuf>)> {
+    let read = || match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => bytes.with_context(|| format!("cannot read {}", file.display())),
+    };
+    let began = Instant::now();
+    loop {
+        // Only a file that was there before etcd was read can show that etcd has gone backwards.
+        let earlier = read()?;
+        let backup = catalog.back_up().await?;
+        let kept = protect(file, &earlier, &backup, catalog).await?;
+        if read()? == earlier {
+            return Ok((backup, kept));
+        }
+        ensure!(began.elapsed() < MAX_WAIT, "other backups keep replacing {}", file.display());
+    }
 }
 
 /// A rename would replace the link, and leave old the file that it leads to. That need not exist yet.
@@ -105,17 +123,18 @@ async fn take_turn(path: &Path) -> anyhow::Result<Option<File>> {
 }
 
 /// Sees to it that a regular backup does not destroy the last good one. Returns the name under which that is kept.
-async fn protect(file: &Path, backup: &Backup, catalog: &Catalog) -> anyhow::Result<Option<PathBuf>> {
-    let bytes = match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
-    };
+async fn protect(
+    file: &Path,
+    bytes: &[u8],
+    backup: &Backup,
+    catalog: &Catalog,
+) -> anyhow::Result<Option<PathBuf>> {
     ensure!(
-        !Backup::is_of_later_format(&bytes),
+        !Backup::is_of_later_format(bytes),
         "a later release has written {}: name a new file",
         file.display()
     );
-    let Ok(earlier) = Backup::decode(&bytes) else { return Ok(None) };
+    let Ok(earlier) = Backup::decode(bytes) else { return Ok(None) };
     let (old, new, shown) = (earlier.census.cluster, backup.census.cluster, file.display());
     // A new node founds a cluster in an etcd that was lost.
     ensure!(
@@ -125,7 +144,7 @@ async fn protect(file: &Path, backup: &Backup, catalog: &Catalog) -> anyhow::Res
     if new != old {
         // An operator may have restored an older backup by mistake. Writes since then would hide what that has lost.
         let name = format!("generation-{}", old.generation());
-        return (!backup.agrees_with(&earlier)).then(|| keep(file, &name, &bytes)).transpose();
+        return (!backup.agrees_with(&earlier)).then(|| keep(file, &name, bytes)).transpose();
     }
     let lost = match backup.forgets(&earlier) {
         Some(model) => model.to_string(),
@@ -134,7 +153,7 @@ async fn protect(file: &Path, backup: &Backup, catalog: &Catalog) -> anyhow::Res
         None => match catalog.continues(&earlier).await? {
             Some(true) => return Ok(None),
             Some(false) => "the catalog".into(),
-            None => return keep(file, "earlier", &bytes).map(Some),
+            None => return keep(file, "earlier", bytes).map(Some),
         },
     };
     bail!(

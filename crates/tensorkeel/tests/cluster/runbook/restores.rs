@@ -271,6 +271,28 @@ async fn backups_to_one_file_take_turns() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_backup_that_another_overtakes_without_the_lock_raises_no_alarm() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    let file = format!("{}.slow", back_up(&cluster).await?);
+    // The backup stalls when it reads its file.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &file, rustix::fs::Mode::RWXU)?;
+
+    let overtake = async {
+        let path = file.clone();
+        let mut pipe = tokio::task::spawn_blocking(|| std::fs::File::create(path)).await??;
+        publish(&cluster, "2").await?;
+        std::fs::rename(back_up(&cluster).await?, &file)?;
+        Ok(std::io::Write::write_all(&mut pipe, &std::fs::read(&file)?)?)
+    };
+    let command = ["metadata", "backup", &file];
+    let (report, ()) = tokio::try_join!(succeed(&cluster, &command), overtake)?;
+
+    assert_eq!(report["versions"], 2);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     publish(&cluster, "1").await?;
