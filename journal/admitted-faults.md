@@ -86,7 +86,7 @@ Each is described as it was then, and some rows overlap.
 | one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
 | backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | fixed | [journal](bugs/backup-false-alarm-without-locks.md) |
-| doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | open | `doctor-misses-foreign-lock` |
+| doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | fixed | [journal](bugs/doctor-misses-foreign-lock.md) |
 | spent-latest-is-never-returned | A model in which an engine published a version called `latest` before the fix can never have that alias | no bug | By reading: 0.1.0 already refuses a version called `latest`, so no release can spend the name. A name that an earlier build spent keeps its contents for ever, as promised |
 | picker-undoes-a-move | If a session's name exists in two namespaces, a restart of the picker or a move of the unused session sends turns to the wrong host | open | `picker-undoes-a-move` |
 | checker-excuses-real-failures | `tensorkeel check` excuses every miss by keys during any partition and every fallback during a node's own stall, and in guests nearly every timeout; its newer faults begin only after the short checks have ended | not yet tried | Its excuses of `shed` and `stale` are [narrowed](bugs/any-fault-excuses-shed-and-stale.md). The others stay |

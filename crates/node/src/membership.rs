@@ -20,6 +20,8 @@ use crate::store::Disks;
 use crate::weights::Weights;
 use crate::{Config, NodeError};
 
+const LOCK_RETRY: Duration = Duration::from_millis(10);
+const LOCK_TRIES: u32 = 1000;
 const JOIN_RETRY: Duration = Duration::from_millis(250);
 /// How many members are asked at once whether they still run an earlier release, and how long they have to answer.
 const PROBED_MEMBERS: usize = 32;
@@ -39,14 +41,22 @@ pub(crate) fn lock(data_dir: &Path) -> Result<File, NodeError> {
     let path = data_dir.join("lock");
     // A disk that has turned read-only may still have the last copy of some weights.
     let open = || {
-        let created = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        let created =
+            File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path);
         created.or_else(|error| match error.kind() {
             ErrorKind::ReadOnlyFilesystem => File::open(&path).or(Err(error)),
             _ => Err(error),
         })
     };
     let file = std::fs::create_dir_all(data_dir).and_then(|()| open()).map_err(failed)?;
-    file.try_lock().map_err(|_| NodeError::AlreadyRunning(data_dir.to_owned()))?;
+    let mut tries = 0..LOCK_TRIES;
+    while file.try_lock().is_err() {
+        // A lock that can be shared is no node's, but that of `tensorkeel doctor`, which only looks.
+        if tries.next().is_none() || file.try_lock_shared().is_err() || file.unlock().is_err() {
+            return Err(NodeError::AlreadyRunning(data_dir.to_owned()));
+        }
+        std::thread::sleep(LOCK_RETRY);
+    }
     for name in PRIVATE_FILES {
         // A mode that is given with `create` leaves a file that exists as it is.
         drop(std::fs::set_permissions(data_dir.join(name), Permissions::from_mode(0o600)));
@@ -212,6 +222,21 @@ mod tests {
     use tensorkeel_core::Incarnation;
 
     use super::*;
+
+    #[test]
+    fn a_node_waits_for_whoever_looks_at_its_lock_and_not_for_another_node() {
+        let dir = tempfile::tempdir().unwrap();
+        let look = File::create(dir.path().join("lock")).unwrap();
+        look.lock_shared().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(5 * LOCK_RETRY);
+            look.unlock().unwrap();
+        });
+
+        let _first = lock(dir.path()).unwrap();
+
+        assert!(matches!(lock(dir.path()), Err(NodeError::AlreadyRunning(_))));
+    }
 
     #[tokio::test]
     async fn a_silent_member_holds_up_an_upgrade_and_one_that_has_stopped_or_waits_too_does_not() {

@@ -1,6 +1,6 @@
 //! Checks of this machine. Limits are those of this process, so run it as the node is run.
 
-use std::fs::read_to_string;
+use std::fs::{File, TryLockError, read_to_string};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
@@ -55,7 +55,8 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
         let problem = format!("{} is no file", file.display());
         findings.push(Finding::new("files", problem).fail_if(true, "remove it, or give another --data-dir"));
     }
-    if !is_running && is_locked(&config.data_dir.join("lock")) {
+    let locks = || read_to_string("/proc/locks").unwrap_or_default();
+    if !is_running && is_locked(&config.data_dir.join("lock"), &locks()) {
         let problem = format!("a running node has locked {}", config.data_dir.display());
         let fix = "stop that node, which may be waiting for etcd, or give another --data-dir";
         findings.push(Finding::new("files", problem).fail_if(true, fix));
@@ -74,11 +75,16 @@ fn port(address: SocketAddr) -> Result<TcpListener, Finding> {
     })
 }
 
-/// It does not try the lock, which would fail a node that is just starting.
-fn is_locked(path: &Path) -> bool {
+/// The kernel's list of `locks` leaves out other containers', and only the node's user can try the lock itself.
+///
+/// A node that is just starting waits for a shared lock to go.
+fn is_locked(path: &Path, locks: &str) -> bool {
     let Ok(file) = path.metadata() else { return false };
+    if let Some(Ok(lock)) = file.is_file().then(|| File::open(path)) {
+        return matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock));
+    }
     let name = format!("{:02x}:{:02x}:{}", major(file.dev()), minor(file.dev()), file.ino());
-    read_to_string("/proc/locks").is_ok_and(|locks| locks.split_whitespace().any(|word| word == name))
+    locks.split_whitespace().any(|word| word == name)
 }
 
 fn security(config: &Config) -> Finding {
@@ -216,6 +222,16 @@ fn cgroup_limit() -> Option<u64> {
 mod tests {
     use super::super::Verdict::{Failure, Ok, Warning};
     use super::*;
+
+    #[test]
+    fn a_lock_is_found_that_the_kernel_does_not_list() {
+        let lock = tempfile::NamedTempFile::new().unwrap();
+        assert!(!is_locked(lock.path(), ""));
+
+        lock.as_file().lock().unwrap();
+
+        assert!(is_locked(lock.path(), ""));
+    }
 
     #[test]
     fn huge_pages_need_a_new_kernel_or_a_setting() {
