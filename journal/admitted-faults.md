@@ -57,7 +57,7 @@ Each is described as it was then, and some rows overlap.
 | rot-makes-append-full | If memory rots in a session that takes over half of it, storing that session again keeps getting `Full`; the cause is untraced | fixed | [The entry](bugs/rot-makes-append-full.md) |
 | frozen-publisher-blocks-repeat | A publisher that freezes keeps its placement group's lock for 120 s, during which a repeat of that publish fails as `Unavailable` | fixed | `a_repeat_passes_a_frozen_publisher_which_then_ends_well_too` |
 | hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried |  |
-| two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | open | `two-hosts-both-unready` |
+| two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | fixed | [journal](bugs/two-hosts-both-unready.md) |
 | multiconnector-drops-handshake | `MultiConnector` passes on only its first child's handshake, so ours and NIXL's cannot both be its children (by reading), and a decoder of another namespace then waits out `timeout` for each request | fixed | [Journal](bugs/vllm-dies-beside-nixl.md) |
 | abort-fix-untried-with-ranks | The fix for a client that hangs up during LMCache's load, which ended vLLM, was never run with several ranks or with vLLM's own copy of that connector, so the crash may remain there (suspected) | no bug | It did not happen with two ranks, in 99 aborts at random times and 629 right answers. vLLM's own copy of that connector is not ours, and was not tried |
 | other-connectors-untried-beside-ours | Three bugs gave wrong tokens with LMCache beside our connector under `MultiConnector`, two of them fixed for LMCache alone, and no other connector was tried (suspected) | fixed | It showed with NIXL's. [Journal](bugs/vllm-saves-another-connectors-pages.md) |

@@ -13,4 +13,4 @@ An owner that is silent does not count, or two hosts that are cut from each othe
 
 **Tests.** `one_of_two_hosts_may_die_as_soon_as_the_other_is_ready_after_a_restart`, in the simulator and on real processes. `one_of_two_hosts_is_ready_alone_while_the_other_is_down` is the control.
 
-**Cost.** The second host is ready one handover later. That needs etcd: if it fails just then, neither host is ready until it is back, where before only the owner was not. Both still serve.
+**Cost.** The second host is ready one handover later. That needs etcd: if it fails just then, [only the owner is ready](two-hosts-both-unready.md) until it is back. Both still serve.

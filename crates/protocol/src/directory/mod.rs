@@ -356,7 +356,7 @@ impl Directory {
     /// Whether every slot has an owner, this node is not isolated, and nothing that this node takes part in should change.
     ///
     /// That includes its former lives' groups. They are a member short, so the next restart could lose their shards.
-    /// So could that of an owner which has gone on alone.
+    /// So could that of an owner which has gone on alone. While the store fails, only its awaited backup is unsettled.
     pub fn is_settled(&self, now: Time) -> bool {
         let situation = situation!(self, now);
         let has_its_group = |config: &ShardConfig| {
@@ -365,12 +365,12 @@ impl Directory {
         let is_former_life = |node: NodeId| node.key == self.settings.me.key && node != self.settings.me;
         self.topology.is_complete()
             && !self.topology.shards().flat_map(ShardConfig::members).any(is_former_life)
-            && self.topology.shards().all(has_its_group)
             && !self.replicas.issued(&self.topology).any(|replica| replica.is_bare)
             && !situation.is_isolated()
             && !situation.is_awaited_as_backup()
             && self.checkpoints.issued(&self.topology).next().is_none()
-            && self.succession.is_idle(situation)
+            && (self.topology.shards().all(has_its_group) && self.succession.is_idle(situation)
+                || self.succession.is_left_alone(situation))
     }
 
     /// Whether this node hears no other host, although it needs one.

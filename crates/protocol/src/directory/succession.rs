@@ -12,6 +12,7 @@ use super::handover::{Handover, Plan};
 use super::message::{Action, Message, Outbox, ReplicaId};
 use super::needs::{Situation, Vacancies};
 use super::recovery::RECOVERY_TERMS;
+use super::replica::Role;
 use super::tail::Tail;
 use crate::state::ShardState;
 use crate::{Safeguard, Time};
@@ -34,6 +35,7 @@ pub(super) struct Succession {
     vacancies: Vacancies,
     topology_changed: bool,
     intent: Option<(Time, Vec<ShardId>)>,
+    last_intent_failed: bool,
     /// For how long this node has left shards to other racks, and when it last saw that the store worked.
     yielded: Option<(Duration, Time)>,
     swap_in_flight: bool,
@@ -52,6 +54,7 @@ impl Succession {
             vacancies: Vacancies::default(),
             topology_changed: true,
             intent: None,
+            last_intent_failed: false,
             yielded: None,
             swap_in_flight: false,
             swap_is_due: false,
@@ -62,6 +65,20 @@ impl Succession {
 
     pub(super) fn is_idle(&self, situation: &Situation) -> bool {
         self.handovers.is_empty() && situation.needs(&self.vacancies).is_empty()
+    }
+
+    /// Whether this node has gone on alone, and only the store keeps it from taking a backup. It has sealed nothing.
+    pub(super) fn is_left_alone(&self, situation: &Situation) -> bool {
+        let is_alone = |config: &ShardConfig| config.owner == self.me && config.backups.is_empty();
+        self.last_intent_failed
+            && self.handovers.is_empty()
+            && situation.topology.shards().filter(|it| it.owner == self.me).all(is_alone)
+            && situation.needs(&self.vacancies).into_keys().all(|shard| {
+                situation.topology.shard(shard).is_some_and(is_alone)
+                    && situation.replicas.issued(situation.topology).any(|it| {
+                        it.config.shard == shard && matches!(&it.role, Role::Owner(log) if !log.fenced)
+                    })
+            })
     }
 
     /// Whether this node is taking a shard, or may have to.
@@ -139,6 +156,7 @@ impl Succession {
 
     pub(super) fn intent_finished(&mut self, situation: &Situation, succeeded: bool, out: &mut Outbox) {
         let Some((sent, shards)) = self.intent.take() else { return };
+        self.last_intent_failed = !succeeded;
         let is_fresh = (succeeded || !Safeguard::IntentBeforeSeal.is_on())
             && situation.now.since(sent) < situation.settings.lease * INTENT_TERMS;
         // The need may have passed while the store was answering.

@@ -288,6 +288,29 @@ fn without_etcd_a_lost_holder_is_replaced_and_a_reader_finds_the_new_one() {
 }
 
 #[test]
+fn a_host_that_has_gone_on_alone_stays_ready_while_etcd_keeps_the_other_from_being_its_backup() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2)).await;
+        sim.kill(1);
+        sim.rest(30).await;
+        sim.host_ready(0).await?;
+        sim.partition(&[0], &[1]);
+        sim.restart(1);
+        sim.rest(3).await;
+        sim.etcd().pause();
+        sim.heal();
+        sim.rest(30).await;
+
+        assert!(sim.client(0).status().await?.ready && !sim.client(1).status().await?.ready);
+
+        sim.etcd().resume();
+        sim.ready().await?;
+        assert!(sim.client(1).map().await?.shards.iter().all(|it| it.backups.len() == 1));
+        Ok(())
+    });
+}
+
+#[test]
 fn one_of_two_hosts_is_ready_only_with_what_was_written_without_it_however_long_that_takes() {
     story(async || {
         let sim = Sim::start(Shape::with_drives(2).arg("--lease=2s").arg("--cache-disk-rate=100KB")).await;
