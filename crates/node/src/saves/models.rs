@@ -101,11 +101,7 @@ impl Models {
         let noted = timeout_at(deadline, noting).await;
         noted.map_err(|_| Error::Unconfirmed("no node's disk has noted the change in time".into()))??;
         if matches!(edit, Edit::Alias { .. }) {
-            timeout_at(deadline, self.juror.announce_move(&name)).await.map_err(|_| {
-                Error::Unconfirmed(
-                    "etcd has the change, but most nodes have not heard of it: start or forget them".into(),
-                )
-            })?;
+            self.juror.announce_move(&name, deadline).await?;
         }
         Ok(Response::Done)
     }

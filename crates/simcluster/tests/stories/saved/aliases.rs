@@ -174,3 +174,35 @@ fn hosts_that_have_expired_behind_a_cut_hold_up_a_move_until_they_are_forgotten(
         Ok(())
     });
 }
+
+#[test]
+fn hosts_that_fall_silent_one_by_one_and_expire_hold_up_no_move_and_confirm_nothing() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--expire-after=40s")).await;
+        publish(&sim, 0, "1", "one").await?;
+        publish(&sim, 0, "2", "two").await?;
+        for _ in 0..4 {
+            sim.add_host().await?;
+        }
+        sim.ready().await?;
+        sim.rest(10).await;
+        sim.client(0).alias(MODEL, "live", Some("1")).await?;
+        let _open = sim.client(3).weights(MODEL, "live").await?;
+        for host in 3..7 {
+            sim.isolate(host);
+            sim.rest(5).await;
+        }
+        sim.rest(120).await;
+        assert_eq!(sim.catalog().departed().await?.len(), 4);
+
+        sim.client(0).alias(MODEL, "live", Some("2")).await?;
+
+        sim.heal();
+        sim.partition(&[0, 1, 2], &[3, 4, 5, 6]);
+        (3..7).for_each(|host| sim.cut_off_etcd(host));
+        sim.rest(10).await;
+        let loaded = load(&sim, 3, "live").await;
+        assert!(matches!(loaded, Err(Error::Unavailable(_))), "{loaded:?}");
+        Ok(())
+    });
+}
