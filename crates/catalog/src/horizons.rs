@@ -17,7 +17,7 @@ use crate::model_record::decode_model;
 use crate::{Catalog, Result};
 
 /// etcd allows 128 operations in a request.
-const WRITES_PER_TXN: usize = 100;
+pub(crate) const WRITES_PER_TXN: usize = 100;
 
 impl Catalog {
     /// The horizons of all members but those that have `answered`. One that has none gets it, for later calls.

@@ -22,6 +22,7 @@
 //! | `weights/m/<model>` | a model's versions and aliases | no |
 //! | `weights/r/<model>@<version>` | what the name of a deleted version means | no |
 //! | `weights/h/<model>@<node key>` | that node's [horizon](crate::horizons) | no |
+//! | `weights/d/<model>@<node key>` | that node's [disclaimer](crate::disclaimers) | no |
 //! | `weights/j/<node key>` | that node's [seat](crate::seats) | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
 //! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
@@ -224,6 +225,14 @@ impl Keys {
 
     pub(crate) fn horizon(&self, model: &ModelName, node: NodeKey) -> Bytes {
         self.key(format_args!("weights/h/{model}@{:016x}", node.0))
+    }
+
+    pub(crate) fn disclaimers(&self, model: &ModelName) -> Bytes {
+        self.key(format_args!("weights/d/{model}@"))
+    }
+
+    pub(crate) fn disclaimer(&self, model: &ModelName, node: NodeKey) -> Bytes {
+        self.key(format_args!("weights/d/{model}@{:016x}", node.0))
     }
 
     pub(crate) fn seats(&self) -> Bytes {

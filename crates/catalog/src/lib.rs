@@ -7,6 +7,7 @@
 
 mod archive;
 mod backup;
+mod disclaimers;
 mod drive_groups;
 mod error;
 mod etcd;

@@ -141,8 +141,8 @@ async fn serve(
     let known = directory.clone();
     let members = move || known.machine().topology().members().cloned().collect();
     let writers = Writers::start(links.clone(), directory.clone(), clock);
-    let models =
-        Models::new(catalog.clone(), Juror::start(links.clone(), directory.clone(), catalog.clone()));
+    let juror = Juror::start(links.clone(), directory.clone(), catalog.clone());
+    let models = Models::new(links.id(), catalog.clone(), juror);
     let saves = Saves::start(&config, me, disk, models, transport.streams.clone(), writers, members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
     spawn_local(Roster::keep(saves.clone(), config.data_dir.clone(), joined.cluster));

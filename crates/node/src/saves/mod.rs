@@ -7,6 +7,7 @@
 //! takes one such host. Loading weights into memory is not done here.
 
 mod audience;
+mod disclaimers;
 mod disk;
 mod feed;
 mod idle_uploads;
@@ -189,6 +190,24 @@ impl Saves {
         answered: &BTreeSet<NodeId>,
     ) -> Result<BTreeMap<Name, Option<u64>>> {
         self.models.catalog.horizons(name, answered).await.map_err(models::failed)
+    }
+
+    /// The versions of a model that each member has ruled out using.
+    pub(crate) async fn disclaimers(
+        &self,
+        name: &ModelName,
+    ) -> Result<BTreeMap<Name, BTreeSet<VersionName>>> {
+        self.models.catalog.disclaimers(name).await.map_err(models::failed)
+    }
+
+    /// Lets prunes delete versions that are `unused` here at this moment, even if this node falls silent.
+    pub(crate) async fn disclaim(&self, name: &ModelName, unused: BTreeSet<VersionName>) -> Result<()> {
+        self.models.disclaim(name, unused).await
+    }
+
+    /// Undoes that for a version which turns out to be in use. [`Self::locate`] does so itself.
+    pub(crate) async fn retract(&self, name: &ModelName, version: &VersionName) -> Result<()> {
+        self.models.disclaimers.retract(name, version).await.map_err(models::failed)
     }
 
     /// When `version` was last deleted, if it ever was. One that a restore has lost may come back.

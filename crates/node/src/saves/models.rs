@@ -3,7 +3,7 @@
 //! The memory starts empty in every life of the node, so an old disk can never make it name a deleted version.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,10 +13,11 @@ use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::{
     Located, Model, ModelName, Moment, PlacementGroup, Upload, UploadId, UploadState, VersionName,
 };
-use tensorkeel_core::{Error, Member, Result};
+use tensorkeel_core::{Error, Member, NodeId, Result};
 use tensorkeel_protocol::saving::Edit;
 use tokio::time::{Instant, timeout_at};
 
+use super::disclaimers::Disclaimers;
 use crate::jury::Juror;
 
 /// How often a lookup may lose a race before it gives up.
@@ -35,6 +36,7 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 /// The models of the cluster.
 pub(crate) struct Models {
     pub(super) catalog: Catalog,
+    pub(super) disclaimers: Disclaimers,
     juror: Rc<Juror>,
     known: RefCell<BTreeMap<ModelName, Known>>,
 }
@@ -46,8 +48,8 @@ struct Known {
 }
 
 impl Models {
-    pub(crate) fn new(catalog: Catalog, juror: Rc<Juror>) -> Self {
-        Self { catalog, juror, known: RefCell::default() }
+    pub(crate) fn new(me: NodeId, catalog: Catalog, juror: Rc<Juror>) -> Self {
+        Self { disclaimers: Disclaimers::new(me, catalog.clone()), catalog, juror, known: RefCell::default() }
     }
 
     /// `lost` is awaited only if the request asks for that.
@@ -116,7 +118,25 @@ impl Models {
         noted.and(elsewhere.unwrap_or(Ok(()))).map_err(|error| Error::Unconfirmed(error.to_string()))
     }
 
+    /// Every way to open a version begins here.
     pub(super) async fn locate(
+        &self,
+        name: &ModelName,
+        version: &VersionName,
+        by: Instant,
+    ) -> Result<Located> {
+        let located = self.look_up_or_recall(name, version, by).await?;
+        within(by, self.disclaimers.retract(name, &located.upload.version)).await?.map_err(failed)?;
+        Ok(located)
+    }
+
+    /// Tells etcd of those `unused` versions that this node could not open without it.
+    pub(super) async fn disclaim(&self, name: &ModelName, mut unused: BTreeSet<VersionName>) -> Result<()> {
+        unused.retain(|version| self.recall(name, version).is_none());
+        self.disclaimers.write(name, unused).await.map_err(failed)
+    }
+
+    async fn look_up_or_recall(
         &self,
         name: &ModelName,
         version: &VersionName,

@@ -191,11 +191,13 @@ impl Weights {
                 self.open_located(&selection, located, begun, deadline).await?.pin(engine)?
             }
             WeightsRequest::StillOpen(model, version) => {
+                usage::retract(self, [(model.clone(), version.clone())].into());
                 let pin = engine.pin(self.carried_over.add(model, version.clone()), 0)?;
                 WeightsResponse::Opened(Opened { pin, version, stale: false, shards: Vec::new() })
             }
             WeightsRequest::Claim(versions) => {
-                self.claims.replace(engine.presence(), versions)?;
+                self.claims.replace(engine.presence(), versions.clone())?;
+                usage::retract(self, versions);
                 WeightsResponse::Claimed
             }
             WeightsRequest::Describe(model, version) => {

@@ -9,7 +9,8 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::weights::{ModelName, VersionName};
 use tensorkeel_core::{Error, Member, Name, NodeId, NodeKey, Result};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Weights;
 use super::rollout::ANSWER_TIME;
@@ -25,6 +26,8 @@ pub(super) enum Question {
     /// The same, and those that engines have claimed.
     Needed(ModelName),
     DeclaredFor(ModelName, Duration),
+    /// The same as `Needed`. The callee disclaims the rest of these, which a prune has spared for silent nodes.
+    Spared(ModelName, BTreeSet<VersionName>),
 }
 
 /// The versions that engines have open from an earlier life of this node.
@@ -113,16 +116,37 @@ async fn ask(weights: &Weights, question: Question, node: NodeId) -> Option<BTre
 pub(super) async fn answer(weights: &Weights, question: Question) -> BTreeSet<VersionName> {
     match question {
         Question::InUse(model) => here(weights, &model).await,
-        Question::Needed(model) => {
-            let mut versions = here(weights, &model).await;
-            versions.extend(weights.claims.all().into_iter().filter(|it| it.0 == model).map(|it| it.1));
-            versions
+        Question::Needed(model) => needed(weights, &model).await,
+        Question::Spared(model, spared) => {
+            let needed = needed(weights, &model).await;
+            if let Err(error) = weights.saves.disclaim(&model, &spared - &needed).await {
+                tracing::debug!(%model, %error, "cannot disclaim versions");
+            }
+            needed
         }
         Question::DeclaredFor(model, age) => {
             let keys = weights.declared.keys_older_than(age).await.into_iter();
             keys.filter(|(name, _)| *name == model).map(|(_, version)| version).collect()
         }
     }
+}
+
+/// An engine has named `versions`, which it may have from an earlier life of this node. It does not wait for etcd.
+pub(super) fn retract(weights: &Weights, versions: Claimed) {
+    let saves = weights.saves.clone();
+    spawn_local(async move {
+        for (model, version) in versions {
+            while saves.retract(&model, &version).await.is_err() {
+                sleep(ANSWER_TIME).await;
+            }
+        }
+    });
+}
+
+async fn needed(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
+    let mut versions = here(weights, model).await;
+    versions.extend(weights.claims.all().into_iter().filter(|it| it.0 == *model).map(|it| it.1));
+    versions
 }
 
 /// The versions that are open or being opened on this node, and those that are declared here.

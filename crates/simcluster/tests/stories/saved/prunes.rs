@@ -220,3 +220,83 @@ fn two_sets_of_claims_that_share_a_connection_keep_their_own_versions() {
         Ok(())
     });
 }
+
+/// Version 0 is superseded, and a prune has spared it for the dead host 3. The host that is returned has denied using it.
+async fn with_a_spared_version() -> Result<(Sim, usize)> {
+    let sim = Sim::start(Shape::in_memory(5)).await;
+    sim.lose_power(3);
+    for version in ["0", "1"] {
+        publish(&sim, 0, version, version).await?;
+    }
+    let late = sim.add_host().await?;
+    sim.host_ready(late).await?;
+    assert_eq!(load(&sim, late, "1").await?, "1");
+    assert_eq!(prune(&sim, 0).await?, [""; 0]);
+    sim.rest(1).await;
+    Ok((sim, late))
+}
+
+async fn prune_without(sim: &Sim, late: usize) -> Result<Vec<String>> {
+    sim.isolate(late);
+    sim.forget(3).await?;
+    prune(sim, 0).await
+}
+
+#[test]
+fn a_host_that_falls_silent_later_does_not_keep_what_it_has_disclaimed() {
+    story(async || {
+        let (sim, late) = with_a_spared_version().await?;
+        assert_eq!(load(&sim, late, "1").await?, "1");
+
+        assert_eq!(prune_without(&sim, late).await?, ["0"]);
+        Ok(())
+    });
+}
+
+async fn keeps_what_it_opens(sim: &Sim, late: usize) -> Result<()> {
+    let _open = sim.client(late).with_timeout(TIMEOUT).weights(MODEL, "0").await?;
+    assert_eq!(prune_without(sim, late).await?, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn a_host_keeps_what_it_opens_after_it_has_disclaimed_that() {
+    story(async || {
+        let (sim, late) = with_a_spared_version().await?;
+        keeps_what_it_opens(&sim, late).await
+    });
+}
+
+#[test]
+fn a_host_keeps_what_it_has_disclaimed_and_then_publishes_again_and_opens() {
+    story(async || {
+        let (sim, late) = with_a_spared_version().await?;
+        publish(&sim, late, "0", "0").await?;
+        keeps_what_it_opens(&sim, late).await
+    });
+}
+
+#[test]
+fn a_host_keeps_what_it_opens_although_its_former_life_has_disclaimed_that() {
+    story(async || {
+        let (sim, late) = with_a_spared_version().await?;
+        sim.restart(late);
+        sim.host_ready(late).await?;
+        keeps_what_it_opens(&sim, late).await
+    });
+}
+
+#[test]
+fn a_host_does_not_disclaim_what_it_can_open_without_etcd() {
+    story(async || {
+        let (sim, late) = with_a_spared_version().await?;
+        assert_eq!(load(&sim, late, "0").await?, "0");
+        sim.rest(1).await;
+        assert_eq!(prune(&sim, 0).await?, [""; 0]);
+        sim.rest(1).await;
+
+        assert_eq!(prune_without(&sim, late).await?, [""; 0]);
+        assert_eq!(load(&sim, late, "0").await?, "0");
+        Ok(())
+    });
+}

@@ -1,13 +1,9 @@
-"""While some host is always waiting to expire, versions pile up without a bound, although each step prunes.
+"""Versions pile up while some host is always waiting to expire that came and went between two prunes.
 
-A fleet that loses a spot host every hour does that. Each loss pins the versions of that moment, and the
-next loss pins them again, long after the first host has expired. Even those that were superseded before the
-host had joined stay. The manual promises that a step costs the same however many came before, and that
-transient hosts may come and go.
+The manual promises that transient hosts may come and go.
 
-Cause: a horizon (crates/catalog/src/horizons.rs) is only an upper bound, so `may_be_known` in
-crates/node/src/weights/pruning.rs spares every older version too, also those that the host has disclaimed
-in earlier prunes. Until 21d433d9 those were deleted.
+Cause: a node disclaims old versions only when a prune asks it (crates/node/src/weights/pruning.rs). One that
+was never asked has only a horizon, which spares every older version.
 
 No transient host ever loads a version. In the control each is forgotten once it has died.
 """
@@ -31,16 +27,16 @@ def main():
             for _ in range(KEEP):
                 step += 1
                 trainer.publish("policy", str(step), {"weights": str(step).encode()})
-                trainer.prune("policy", keep_last=KEEP)
-            counts.append(len(trainer.models()))
             spot.kill()
             if IS_CONTROL:
                 cluster.on_etcd("forget", spot.name)
+            trainer.prune("policy", keep_last=KEEP)
+            counts.append(len(trainer.models()))
             time.sleep(max(0, began + 4 - time.monotonic()))
         members = [it["name"] for it in cluster[0].json("status")["members"]]
         require(len(members) <= 8, "the dead hosts do not expire")
         oldest = min(int(it["version"]) for it in trainer.models())
-    print(f"versions before each loss, with keep_last={KEEP}: {counts}. The oldest is {oldest}")
+    print(f"versions after each loss, with keep_last={KEEP}: {counts}. The oldest is {oldest}")
     return int(counts[-1] > KEEP * LOSSES // 2)
 
 
