@@ -6,5 +6,24 @@ This is open: `known_issues/etcd-rollback-without-witness.py` shows it and gives
 
 **Found by.** Not recorded here. It was a known issue with a script before this attempt.
 
-**Why no other rule was tried.** Two halves of four hosts take turns, and etcd goes back in between. The second half sees exactly what it would see if the first had died without publishing. So any rule that refuses its publish also refuses one after two deaths and a restart of etcd.
-Asking for a majority only after etcd's term has changed would narrow that. It would not be sure, since a snapshot can bring a term back, and two disks that note a name need not be among a later majority.
+## No rule ends it without refusing ordinary publishes
+
+Take four hosts, A to D, and two runs. In both, C and D are down at first, and etcd is stopped and started.
+
+| | run 1 | run 2 |
+|---|---|---|
+| A and B | publish `policy@1`, and die | publish nothing, and die |
+| etcd then starts | from its earlier disk | from that same state, having lost nothing |
+| C and D start | and are asked to publish other contents | the same |
+
+C and D have the same disks in both runs, read the same bytes from etcd, and meet the same silence. So they answer alike.
+To keep the name, either A and B must refuse in run 1, or C and D in run 2. Each pair then has a sound etcd and two healthy hosts, which is all that a publish is promised to need.
+
+So the hosts that note a name must overlap with those that are asked before the next publish. Two of four need not.
+
+| other idea | why it fails |
+|---|---|
+| Ask for a majority only after etcd's term has changed | The term is the same in both runs. Every election would also stop publishes while half of the hosts are down |
+| Ask for one only after a node's own restart | C and D may have been cut off instead. It also refuses run 2, a power cut from which half of the hosts return |
+| Go by clocks, or by etcd's uptime | They are the same in both runs |
+| Wait for the silent hosts until they are forgotten | That is the failed attempt: it refuses run 2 |
