@@ -103,6 +103,26 @@ def test_a_checkout_keeps_its_version_when_the_alias_moves(client: tk.Client, fo
     assert checkout(client, "checked-out", "1") == old
 
 
+@pytest.mark.parametrize("own", ["model.safetensors", "pytorch_model.bin", "head/side.bin"])
+def test_a_checkouts_marker_does_not_hide_a_folders_own_weights(
+    client: tk.Client, folder: Path, tmp_path: Path, own: str
+) -> None:
+    (folder / "head").mkdir()
+    for name in ("model.safetensors", "head/side.bin"):
+        (folder / name).write_bytes((2).to_bytes(8, "little") + b"{}")
+    client.publish(model := f"copied-{Path(own).stem}", "1", folder)
+    copy = shutil.copytree(checkout(client, model, "1"), tmp_path / "copy")
+    assert (copy / "head/side.bin").exists()
+    open_weights(client, copy).release()
+    published = identity.weights_at(copy)
+
+    (copy / own).write_bytes(b"retrained!")
+
+    with pytest.raises(ValueError, match=f"weights of its own.*{own}"):
+        open_weights(client, copy)
+    assert identity.weights_at(copy) != published
+
+
 def test_the_checkouts_of_deleted_versions_go_unless_a_process_uses_them(
     shared_cluster: tk.LocalCluster, client: tk.Client, folder: Path
 ) -> None:

@@ -16,7 +16,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -32,6 +32,7 @@ _HEADERS = "tensorkeel.headers.safetensors"
 _METADATA = "__metadata__"
 # A larger file that nothing names is taken for another save of the model.
 _SIDE_FILE_BYTES = 64 << 20
+_COMPARED_BYTES = 1 << 20
 
 
 def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
@@ -68,11 +69,17 @@ def open_weights(client: tk.Client, folder: StrPath) -> tk.Weights:
         raise ValueError(f"{folder} is no checkout: pass what `tensorkeel-checkout MODEL` prints") from None
     checkout_pruning.hold(marker["model"], Path(folder))
     weights = client.weights(marker["model"], marker["version"], wait=False, timeout=SHARD_TIMEOUT_S)
-    if weights.digest != marker.get("digest"):
-        with weights:
+    version = f"{marker['model']}@{weights.version}"
+    with ExitStack() as unless_refused:
+        unless_refused.enter_context(weights)
+        if weights.digest != marker.get("digest"):
+            raise ValueError(f"{version} has other contents than {folder}: check it out again")
+        if own := next(_own_weights(Path(folder), weights), None):
             raise ValueError(
-                f"{marker['model']}@{weights.version} has other contents than {folder}: check it out again"
+                f"{folder} has weights of its own, such as {own}, but its {CHECKOUT_MARKER} stands for "
+                f"{version}: keep them in a folder without that file and without {_HEADERS}"
             )
+        unless_refused.pop_all()
     _warn_if_stale(marker["model"], weights)
     return weights
 
@@ -165,6 +172,21 @@ def _warn_if_stale(model: str, weights: tk.Weights) -> None:
             model,
             weights.version,
         )
+
+
+def _own_weights(folder: Path, weights: tk.Weights) -> Iterator[str]:
+    """The files of weights that are not the version's, as where a trainer has copied a checkout's JSON."""
+    for file in sorted(folder.rglob("*")):
+        if file.suffix in WEIGHT_SUFFIXES and file.is_file() and not file.name.endswith(_HEADERS):
+            name = file.relative_to(folder).as_posix()
+            if name not in weights.shards or not _holds(file, weights.shards[name]):
+                yield name
+
+
+def _holds(file: Path, shard: memoryview) -> bool:
+    with file.open("rb") as opened:
+        pieces = (shard[at : at + _COMPARED_BYTES] for at in range(0, len(shard), _COMPARED_BYTES))
+        return all(opened.read(len(piece)) == bytes(piece) for piece in pieces) and not opened.read(1)
 
 
 def _fill_mirror(root: Path, weights: tk.Weights, scratch: Path) -> None:
