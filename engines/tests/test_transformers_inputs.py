@@ -18,7 +18,9 @@ from transformers import (
     AutoConfig,
     AutoModelForCausalLM,
     AutoModelForImageTextToText,
+    Gemma3ForCausalLM,
     LlamaConfig,
+    LlamaForCausalLM,
     PreTrainedModel,
     Qwen2VLConfig,
     Qwen2VLForConditionalGeneration,
@@ -401,6 +403,22 @@ def test_a_model_without_positions_may_be_fed_its_prompt_again(hosts, family, re
 
     cached = take_turn(there, answer + prompt("next", 5), use_cache=True)[1]
     assert (restored, cached) == (32 if repeats else 64, 96)
+
+
+@pytest.mark.parametrize(
+    ("family", "folder"), [(LlamaForCausalLM, TINY), (Gemma3ForCausalLM, WINDOWED)], ids=["dense", "windowed"]
+)
+def test_a_model_whose_forward_does_not_name_the_mask_is_not_fed_its_prompt_twice(
+    hosts, family, folder, caplog
+):
+    class Unnamed(family):
+        def forward(self, input_ids=None, position_ids=None, **options):
+            return super().forward(input_ids, position_ids=position_ids, **options)
+
+    tokens = prompt("twice", 100)
+
+    assert [take_turn(it, tokens)[1] for it in hosts(Unnamed.from_pretrained(folder))] == [0, 0]
+    assert "does not name attention_mask" in caplog.text
 
 
 def small_for_pictures(family, **settings):

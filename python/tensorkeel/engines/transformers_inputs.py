@@ -5,6 +5,7 @@ at its position. `generate` does otherwise for many of its options, so the model
 """
 
 import inspect
+import logging
 import math
 import re
 from collections.abc import Mapping, Sequence
@@ -48,10 +49,18 @@ class Rules:
         self._shifting = [one for one in model.modules() if hasattr(one, "rope_deltas")]
         self.attention = self._attention()
         """Not all of its implementations compute the same: only some cap Gemma 2's logits."""
-        names_positions = "position_ids" in inspect.signature(inner.forward).parameters
+        named = inspect.signature(inner.forward).parameters
+        names_positions = "position_ids" in named
         passed = self._passed_positions() if names_positions else None
         self.takes_positions = passed is not None
         """Whether `generate` gives it `position_ids`."""
+        # Without a mask, `generate` takes the whole prompt for new tokens, and numbers them behind the cache.
+        self._repeats_prompts = self.takes_positions and "attention_mask" not in named
+        if self._repeats_prompts:
+            logging.getLogger("tensorkeel").warning(
+                "tensorkeel: this model does not use the shared cache, since its forward does not name "
+                "attention_mask"
+            )
         self.moves_positions = passed is not None and not _counts(passed, PROBED, 2 * PROBED)
         """Whether those are not the tokens' indices. PaliGemma's begin at 1."""
         self.counts_otherwise = names_positions and self._counts_otherwise()
@@ -73,6 +82,7 @@ class Rules:
         """Whether keys can name what is computed now for ``tokens``, which follow ``start`` others."""
         return (
             start + len(tokens) <= self.max_tokens
+            and not self._repeats_prompts
             and (not self._unshared or self._unshared.isdisjoint(map(int, tokens)))
             and self.has_same_adapters()
             and self._autocast() == self.autocast
