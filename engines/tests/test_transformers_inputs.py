@@ -377,6 +377,29 @@ def test_a_model_that_counts_from_zero_goes_on_at_the_end_of_its_checkpoint(host
     assert [take_turn(*turn)[1] for turn in turns] == [0, 96, 160]
 
 
+class Steered(Gemma3ForCausalLM):
+    def forward(self, input_ids=None, attention_mask=None, position_ids=None, **options):
+        embeddings = self.get_input_embeddings()(input_ids).roll(1, -1)
+        return super().forward(None, attention_mask, position_ids, inputs_embeds=embeddings, **options)
+
+
+def test_a_hybrids_checkpoint_is_computed_by_its_own_forward(hosts):
+    tokens = prompt("steered", 100)
+
+    assert [take_turn(it, tokens)[1] for it in hosts(Steered.from_pretrained(WINDOWED))] == [0, 96]
+
+
+def test_a_hybrids_checkpoint_takes_no_graph_of_a_compiled_forward(hosts):
+    model, graphs = AutoModelForCausalLM.from_pretrained(WINDOWED), []
+    model.forward = torch.compile(model.forward, backend=lambda graph, _: graphs.append(graph) or graph)
+    try:
+        turn = hosts(model)[0].restore(None, prompt("no graph", 100))
+    finally:
+        torch.compiler.reset()
+
+    assert (turn.cache.get_seq_length(), graphs) == (96, [])
+
+
 def test_a_model_that_counts_from_zero_must_be_told_its_positions(hosts):
     here, _ = hosts(model := bamba())
     tokens = prompt("no positions", 100)

@@ -1,6 +1,7 @@
 """transformers: load a model from the layer, and keep a conversation's cache in a session."""
 
 import hashlib
+import inspect
 import re
 import threading
 from array import array
@@ -226,17 +227,18 @@ class Turn:
 
     def _take_checkpoint(self, tokens: Sequence[int]) -> list[Any]:
         """A window moves on and a state changes in place, so they are copied while they are at a boundary."""
-        model = self._sessions.model
+        model = self._sessions.rules.model  # The one that `generate` calls.
         if not len(new := tokens[self.cached_tokens : len(self._keys) * self._sessions.block_tokens]):
             # What was restored may be the state of another session, and end with that.
             return self._copy_checkpoint() if self._keys and self._context.session else []
-        with torch.no_grad():
+        names_logits = "logits_to_keep" in inspect.signature(model.forward).parameters
+        options = {"use_cache": True} | ({"logits_to_keep": 1} if names_logits else {})
+        is_compiled = hasattr(model.forward, "_torchdynamo_orig_callable") or model._compiled_call_impl
+        with torch.no_grad(), _uncompiled() if is_compiled else nullcontext():
             new_ids = torch.as_tensor(new, device=model.device).unsqueeze(0)
             # As `generate` does, since some models count from 0 whatever their cache holds.
             positions = torch.arange(len(new), device=model.device).unsqueeze(0) + self.cached_tokens
-            model.base_model(
-                input_ids=new_ids, position_ids=positions, past_key_values=self.cache, use_cache=True
-            )
+            model(input_ids=new_ids, position_ids=positions, past_key_values=self.cache, **options)
         return self._copy_checkpoint()
 
     def _copy_checkpoint(self) -> list[Any]:
