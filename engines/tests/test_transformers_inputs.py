@@ -718,6 +718,26 @@ def test_a_layer_of_the_callers_is_known_by_its_attributes(hosts):
     assert seen[0] == seen[2] != seen[1]
 
 
+class Own(LlamaForCausalLM):
+    pass
+
+
+@pytest.mark.parametrize(
+    "values",
+    [("add", "negate"), ([0], [1]), ({0}, {1}), ({"by": (torch.ones(2),)}, {"by": (torch.zeros(2),)})],
+    ids=["string", "list", "set", "nested"],
+)
+def test_a_class_of_the_callers_is_known_by_its_strings_and_collections(hosts, values, tmp_path):
+    (elsewhere := tmp_path / "elsewhere").symlink_to(TINY)
+    tokens, cached = prompt(str(values), 100), []
+    for value, folder in [(values[0], TINY), (values[1], TINY), (values[0], elsewhere)]:
+        model = Own.from_pretrained(folder)
+        model.steering = value
+        cached.append(take_turn(hosts(model)[0], tokens)[1])
+
+    assert cached == [0, 0, 96]
+
+
 def test_the_hooks_by_which_transformers_records_states_end_no_sharing(hosts):
     here, there = hosts(model := small("llama"))
     tokens = prompt("recorded", 100)

@@ -6,6 +6,7 @@ import re
 import threading
 from collections.abc import Iterator
 from contextlib import suppress
+from enum import Enum
 from functools import cache
 from typing import Any
 
@@ -25,6 +26,13 @@ _INCIDENTAL = re.compile(
 )
 # By these, `compressed_tensors` decides how a layer rounds.
 _ROUNDING = ("quantization_scheme", "quantization_status", "quantization_enabled")
+# What torch and transformers note on a module. It says where the model is from, or is watched elsewhere.
+_BOOKKEEPING = frozenset(
+    {*vars(torch.nn.Module()), "_output_capturing_hooks_installed", "_require_grads_hooks"}
+    | {"name_or_path", "hf_device_map", "model_tags", "warnings_issued", "_weight_conversions"}
+)
+_PLAIN = (int, float, str, bytes, range, slice, Enum, torch.dtype)
+_COLLECTION = (list, tuple, set, frozenset, dict)
 _LOOKING = threading.Lock()
 
 logger = logging.getLogger("tensorkeel")
@@ -102,11 +110,23 @@ def _numbers(owner: Any) -> list[tuple[str, float]]:
 
 def _attributes(module: Any) -> dict[str, object]:
     return {
-        name: hash_of(value) if isinstance(value, torch.Tensor) else value
+        name: _contents(value)
         for name, value in vars(module).items()
-        if name not in ("training", "_output_capturing_hooks_installed")
-        if isinstance(value, int | float | torch.Tensor)
+        if name not in _BOOKKEEPING and isinstance(value, (*_PLAIN, *_COLLECTION, torch.Tensor))
     }
+
+
+def _contents(value: object, within: tuple[int, ...] = ()) -> object:
+    """The same in every process. Other objects are known only by their class."""
+    if isinstance(value, torch.Tensor):
+        return hash_of(value)
+    if isinstance(value, _PLAIN):
+        return value
+    if not isinstance(value, _COLLECTION) or id(value) in within:
+        return [type(value).__qualname__]
+    items = value.items() if isinstance(value, dict) else value
+    found = [_contents(item, (*within, id(value))) for item in list(items)]
+    return sorted(found, key=repr) if isinstance(value, set | frozenset) else found
 
 
 def _foreign_hooks(model: Any) -> Iterator[str]:
