@@ -12,4 +12,4 @@
 
 **Cost.** Open weights wake four times a second.
 
-**Left.** An engine that takes over a second to reconnect is unprotected until it has.
+**Left.** An engine that takes over a second to reconnect is [unprotected until it has](prune-misses-a-stopped-engine.md).
