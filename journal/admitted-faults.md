@@ -31,7 +31,7 @@ Each is described as it was then, and some rows overlap.
 | drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | not yet tried | For a session that was never opened, one try left nothing 5 s after the drop. An `Unconfirmed` free is not tried |
 | cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-erased-while-shard-down | A new fork loses its inherited blocks on the drives if its parent is freed and its own shard stays down for over 30 s | open | `new-fork-erased-while-shard-down` |
-| snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | open | `snapshots-freed-in-crowded-shard` |
+| snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | fixed | "Keep a fork that has appended nothing, however crowded its shard is" |
 | many-forks-never-migrate | A prompt with over 256 forks on one host never moves, so a shortage there can evict those sessions while other hosts are empty | open | `many-forks-never-migrate` |
 | long-view-loses-appended-block | On a full host, a turn that keeps its view for over 4 s after its append can have that block evicted while peers are empty | no bug | By reading: 0.1.0's docs/policies.md bounds this wait by 4 s, and today's by 5 s. Moving instead of evicting is a best effort that "waits only a few seconds" |
 | eviction-trusts-stale-disk-answer | Memory evicts a chunk as being on disk by an answer that is up to 250 ms old for a move and 5 s for a turn, so the only copy goes if the drives have evicted it meanwhile, although a move is promised to evict none | not yet tried |  |
@@ -146,7 +146,7 @@ Each is described as it was then, and some rows overlap.
 | silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | open | `expiry-loses-sessions` |
 | silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | not yet tried |  |
 | no-rolling-upgrade | Then: "A release works with the one before it and the one after it". Since: That sentence stays, and then: "Protocol version 10 works with no earlier one", and "Going back loses cached sessions" | no bug | The price of fixes that changed messages: one stop of the cluster, in the changelog. What was stored opens whole |
-| third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | open | `snapshots-freed-in-crowded-shard` |
+| third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | fixed | "Keep a fork that has appended nothing, however crowded its shard is" |
 | append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | not yet tried |  |
 | lifetime-ends-while-in-use | Then: Freed "once its home has not used it for that long". Since: "Uses on a home that is cut off do not count", and it can end a minute or more late | open | `lifetime-frees-session-in-use` |
 | quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | no bug | By reading: 0.1.0's docs/disks.md already has a drain use only room "within quotas", unless it is given `--evict`. The drain fails and loses nothing |

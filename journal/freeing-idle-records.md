@@ -63,7 +63,7 @@ So an idle parent no longer ends its forks. They go when its blocks are evicted,
 
 A fork that has appended nothing can lose nothing to eviction, and a living prompt kept it for ever: the directory grew by one entry for each. To free it after a minute would destroy snapshots
 that nothing presses on. It now counts as evicted once the shard has freed, for eviction, a named session of its namespace that was used later. Chains are no such evidence, since unread ones are evicted young,
-and [neither are sessions that a crash has emptied](bugs/crash-frees-snapshots.md). That still lost snapshots, so it now [applies to them only while they crowd their shard](bugs/crash-frees-snapshots.md#so-did-real-eviction).
+and [neither are sessions that a crash has emptied](bugs/crash-frees-snapshots.md). That still lost snapshots, so it [no longer applies to them](bugs/snapshots-freed-in-crowded-shard.md).
 
 ## Silence
 

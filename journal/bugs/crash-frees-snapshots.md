@@ -31,3 +31,5 @@ Sessions without any block keep the earlier rule, since they have nothing to los
 
 **Tests.** `a_snapshot_stays_when_a_crash_and_no_eviction_has_ended_a_later_session` failed without the first fix, and `a_snapshot_stays_while_eviction_ends_later_sessions` fails without the second.
 The stories of endless traffic required that 250 snapshots go, which was the loss. They now open empty sessions in their place. The threshold is beyond a quick story, so `protocol::idle::tests` tests it.
+
+That last rule [was a loss too, and is gone](snapshots-freed-in-crowded-shard.md).

@@ -17,15 +17,12 @@ use super::{MIN_SLACK, MISSED_FOR, slack};
 use crate::Time;
 use crate::chains::first_own;
 use crate::directory::Topology;
-use crate::state::{MAX_ENTRIES, Session, ShardState, ShardTime, prefix};
+use crate::state::{Session, ShardState, ShardTime, prefix};
 
 /// The age of a record's first look without a hint, unless `forget_lost_after` is shorter.
 const FIRST_LOOK: Duration = Duration::from_secs(600);
 /// A namespace that has lost no session to eviction for this long is forgotten.
 const HORIZON_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
-/// Snapshots, which are forks that have appended nothing, are evicted only to keep this much room in their shard.
-/// A record is looked at only as its age doubles, so that must begin well before appends would be refused.
-pub(super) const SPARE_ENTRIES: usize = MAX_ENTRIES / 4;
 
 /// One shard's.
 #[derive(Debug, Clone)]
@@ -44,8 +41,6 @@ pub struct Collector {
     outages: BTreeMap<NodeId, (u32, Stamp)>,
     /// The latest use of any named session that eviction has ended in each namespace, and when that was noted.
     horizons: BTreeMap<Namespace, (ShardTime, Time)>,
-    /// At the last pass, its unpinned snapshots were what left it short of room.
-    is_crowded: bool,
     last_pass: Option<(Time, ShardTime, Stamp)>,
     /// The processes that the shard knew of then.
     lives: BTreeSet<NodeId>,
@@ -66,8 +61,6 @@ pub struct Pass {
     evicted: BTreeSet<Slot>,
     deaths: BTreeMap<NodeId, Time>,
     least_slack: Option<Duration>,
-    room: usize,
-    snapshot_entries: usize,
 }
 
 /// What is remembered of a record from one look to the next.
@@ -106,7 +99,6 @@ impl Collector {
             deaths,
             outages,
             horizons,
-            is_crowded: false,
             retentions: BTreeMap::new(),
             last_pass,
             lives,
@@ -176,17 +168,7 @@ impl Collector {
             restarted.extend(self.lives.difference(&known).filter(|node| hosts.contains(&node.key)));
         }
         let (evicted, deaths) = (std::mem::take(&mut self.evicted), BTreeMap::new());
-        Pass {
-            now,
-            time,
-            before,
-            restarted,
-            evicted,
-            deaths,
-            least_slack: None,
-            room: state.room(),
-            snapshot_entries: 0,
-        }
+        Pass { now, time, before, restarted, evicted, deaths, least_slack: None }
     }
 
     /// Has the pass that has just begun look for records that name departed hosts.
@@ -210,9 +192,6 @@ impl Collector {
             && self.watches.get(id).is_none_or(|it| it.of != Some((record.incarnation, record.used)))
         {
             self.schedule(id, now + left);
-        }
-        if id.as_chain().is_none() && record.retention != Retention::Pinned && is_snapshot(record) {
-            pass.snapshot_entries += 1 + record.chunks.len();
         }
         let first_look = self.forget_lost_after.clamp(MIN_SLACK, FIRST_LOOK);
         let doublings = |idle: Duration| (idle.as_micros() / first_look.as_micros()).checked_ilog2();
@@ -247,7 +226,6 @@ impl Collector {
 
     /// Ends it. Returns by how much the time in the shard's log may lag, which is what a takeover adds to a lifetime.
     pub fn end_pass(&mut self, pass: Pass) -> Duration {
-        self.is_crowded = (pass.room..pass.room + pass.snapshot_entries).contains(&SPARE_ENTRIES);
         self.deaths = pass.deaths;
         pass.least_slack.unwrap_or(Duration::MAX)
     }
@@ -321,8 +299,7 @@ impl Collector {
     /// The chunks that keep a record listed wherever they are, or `None` if it stays without any.
     ///
     /// An empty session loses nothing to eviction. So it counts as evicted once eviction has ended one that was used later.
-    /// A snapshot is kept by what it inherited, whoever uses that, and so is a pinned fork. Freeing a snapshot would gain
-    /// only room in the shard, so it is treated like an empty session only while snapshots crowd that.
+    /// A snapshot is kept by what it inherited, whoever uses that, and so is a pinned fork.
     fn own(&self, id: &SessionId, record: &Session, idle: Duration, is_orphan: bool) -> Option<Range<usize>> {
         let all = record.chunks.len();
         let first = match id.as_chain() {
@@ -330,7 +307,7 @@ impl Collector {
             None => prefix(record.chunks.iter().copied(), record.inherited).count(),
         };
         let is_overtaken = idle >= self.forget_lost_after
-            && (id.as_chain().is_some() || !is_snapshot(record) || self.is_crowded)
+            && (id.as_chain().is_some() || !is_snapshot(record))
             && self.horizons.get(&id.namespace).is_some_and(|(used, _)| *used > record.used);
         match () {
             () if record.retention == Retention::Pinned && !is_orphan => None,
@@ -372,6 +349,7 @@ impl Collector {
     }
 }
 
+/// Whether it is a fork that has appended nothing.
 fn is_snapshot(record: &Session) -> bool {
     record.len > 0 && record.inherited == record.len
 }
