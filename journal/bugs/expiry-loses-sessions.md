@@ -1,9 +1,22 @@
-# Expiry loses sessions whose drives are intact (open)
+# Expiry lost sessions whose drives were intact
 
-**How it shows.** Two of seven hosts were paused for longer than an `expire_after` of 10 s, and resumed. All 10 sessions that had fragments on both had been freed.
+This is open for a session all of whose holders expire.
+
+**How it showed.** Two of seven hosts were paused for longer than an `expire_after` of 10 s, and resumed. All 10 sessions that had fragments on both had been freed.
 
 **Found by.** It was [an admitted fault](../admitted-faults.md). An independent tester (a model) showed it on real processes.
 
-**Cause.** Expiry counts as proof of death, and a drive group replaces a silent holder although its fragments cannot be made again. Release 0.1.0 promised that a silent holder counts as having bytes.
+**Cause.** A drive group drops a host that has expired. The shard's owner then heard every node of the group, and took the chunks for lost.
 
-**Test.** `known_issues/expiry-loses-sessions.py`, which is expected to fail. With the default `expire_after`, the same pause loses nothing. No fix was tried.
+**Fix.** A chunk of which some fragments are left is not lost while at least as many hosts have expired, and not been forgotten, as it lacks fragments (`store::disk::departed`).
+A host that returns adds itself to the group, as before.
+
+**Test.** `a_session_outlasts_the_expiry_of_more_holders_than_there_is_parity` and `a_session_that_needs_expired_holders_is_freed_once_those_are_forgotten`.
+
+**Cost.** While any host is expired, an evicted session may stay listed until its last fragment is evicted too. An owner that finds such a chunk reads the expired hosts from etcd: once for each change of the groups, and every 10 s while there are any.
+If that read fails, the session stays.
+
+**Wrong guesses.** Not letting such hosts expire. Nothing records whether a repair came between two losses, so a fleet that changes quickly would keep its former members for good.
+
+**What is left.** If no fragment is left, the session looks like one that was evicted. Keeping those would fill the shards of any fleet with expired hosts. `known_issues/expiry-loses-sessions.py` shows that.
+By reading, an owner that first looks at the session between the hosts' return and the opening of their drives frees it too.

@@ -257,3 +257,55 @@ fn an_erasure_names_an_expired_host_until_that_returns_or_is_forgotten() {
         Ok(())
     });
 }
+
+/// Two holders of the session "agent" fall silent in turn, so that no shard is down, and expire.
+async fn expire_more_holders_than_parity() -> Result<(Sim, [usize; 2], usize)> {
+    let sim = start(Shape::with_drives(7).arg("--repair-after=60s").arg("--forget-lost-after=5s")).await;
+    sim.cache(0).open("agent").await?.append(blocks(0..8)).await?;
+    sim.rest(5).await;
+    let mut away = vec![0];
+    for host in 1..7 {
+        away.extend((sim.client(host).status().await?.disk.fragments > 0).then_some(host));
+    }
+    let away = [away[0], away[1]];
+    for host in away {
+        sim.lose_power(host);
+        sim.rest(4).await;
+    }
+    let other = sim.running()[0];
+    for host in away {
+        until_expired(&sim, host).await?;
+    }
+    sim.rest(300).await;
+    Ok((sim, away, other))
+}
+
+#[test]
+fn a_session_outlasts_the_expiry_of_more_holders_than_there_is_parity() {
+    story(async || {
+        let (sim, away, other) = expire_more_holders_than_parity().await?;
+
+        away.iter().for_each(|&host| sim.restart(host));
+        sim.ready().await?;
+        sim.rest(300).await;
+
+        assert_eq!(sim.cache(other).read("agent").await?.len(), 8);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_session_that_needs_expired_holders_is_freed_once_those_are_forgotten() {
+    story(async || {
+        let (sim, away, other) = expire_more_holders_than_parity().await?;
+        assert_eq!(sim.cache(other).sessions().await?.len(), 1);
+
+        for host in away {
+            assert!(sim.catalog().forget_absent(&Name::new(&sim.name(host))?).await?);
+        }
+        sim.rest(600).await;
+
+        assert!(sim.cache(other).sessions().await?.is_empty());
+        Ok(())
+    });
+}

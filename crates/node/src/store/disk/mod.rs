@@ -8,12 +8,14 @@
 //! | a shard's owner | `listings` | tells holders what is listed |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
-//! They share `encoding`, the `groups` that say where fragments belong, the `locator` that finds them, and the `placer` and
-//! `exchange` that move them. Drives and streams are used only on blocking threads.
+//! They share `encoding`, the `groups` that say where fragments belong, the `departed` that may have more,
+//! the `locator` that finds them, and the `placer` and `exchange` that move them.
+//! Drives and streams are used only on blocking threads.
 
 mod ages;
 mod audit;
 mod backfill;
+mod departed;
 mod encoding;
 mod exchange;
 mod groups;
@@ -61,6 +63,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::audit::Audit;
 use self::backfill::Backfill;
+use self::departed::Departed;
 use self::exchange::Exchange;
 use self::groups::Groups;
 use self::holder::Holder;
@@ -113,6 +116,7 @@ pub(crate) struct Disks {
     reader: Rc<Reader>,
     renewals: Rc<Renewals>,
     groups: Rc<Groups>,
+    departed: Departed,
     placer: Rc<Placer>,
     progress: Rc<Progress>,
 }
@@ -179,6 +183,7 @@ impl Disks {
             reader,
             renewals,
             groups: groups.clone(),
+            departed: Departed::new(catalog.clone(), groups.clone()),
             placer: placer.clone(),
             progress: Rc::default(),
         });
@@ -386,7 +391,7 @@ impl Disks {
     /// The same, before a record is freed for having none. A member that is away may have some, unless it is `excused`.
     pub(crate) async fn may_have_any_of(&self, chunks: &[ChunkRef], excused: &[NodeId]) -> bool {
         let scope = Scope::Remains { excused, count: Count::All };
-        !self.locator.find(chunks, Goal::Readable, scope).await.is_surely_lost
+        self.may_remain(chunks, scope).await
     }
 
     /// The same, leaving out those that several records list, of which one has been used `within` this time.
@@ -400,7 +405,12 @@ impl Disks {
             excused,
             count: if within.is_zero() { Count::All } else { Count::UnlessUsed(within) },
         };
-        !self.locator.find(chunks, Goal::Readable, scope).await.is_surely_lost
+        self.may_remain(chunks, scope).await
+    }
+
+    async fn may_remain(&self, chunks: &[ChunkRef], scope: Scope<'_>) -> bool {
+        let found = self.locator.find(chunks, Goal::Readable, scope).await;
+        !found.is_surely_lost || self.departed.may_complete(chunks, &found.locations).await
     }
 
     /// The slots of the records of which this node's drives have evicted something since the last call.

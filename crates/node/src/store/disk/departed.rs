@@ -1,0 +1,72 @@
+//! Hosts that have expired. No group names them any more, but they may come back with their drives.
+//!
+//! So a chunk of which some fragments are left is not lost while enough of them could bring the rest.
+//! That ends when they are forgotten, or when those fragments are evicted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_catalog::Catalog;
+use tensorkeel_core::{ChunkRef, NodeKey};
+use tensorkeel_protocol::disk::Locations;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::groups::Groups;
+
+/// While there are any, or the metadata store does not answer, it is asked no more often.
+const REFRESH: Duration = Duration::from_secs(10);
+/// One that is back counts for this much longer, since its groups name it only once it has opened its drives.
+const RETURN_TIME: Duration = Duration::from_secs(600);
+
+/// What this node knows of them.
+pub(super) struct Departed {
+    catalog: Catalog,
+    groups: Rc<Groups>,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Each with when it was first seen to be a member again.
+    nodes: BTreeMap<NodeKey, Option<Instant>>,
+    /// They include all that groups had lost up to this epoch.
+    epoch: u64,
+    read_at: Option<Instant>,
+    has_failed: bool,
+}
+
+impl Departed {
+    pub(super) fn new(catalog: Catalog, groups: Rc<Groups>) -> Self {
+        Self { catalog, groups, known: Mutex::default() }
+    }
+
+    /// Whether they may have what any of `chunks` lacks, beside the fragments that its group has `found`.
+    pub(super) async fn may_complete(&self, chunks: &[ChunkRef], found: &[Locations]) -> bool {
+        let lacking = found.iter().flat_map(|Locations(places)| {
+            places.iter().map(|(_, fragment)| fragment.needed().saturating_sub(places.len()))
+        });
+        let Some(lacking) = lacking.min() else { return false };
+        let epoch = chunks.iter().filter_map(|it| it.stripe).map(|it| self.groups.epoch(it)).max();
+        self.count(epoch.unwrap_or(0)).await.is_none_or(|count| count >= lacking.max(1))
+    }
+
+    /// How many there are, as of `epoch` or later. `None` if the metadata store does not say.
+    async fn count(&self, epoch: u64) -> Option<usize> {
+        let mut known = self.known.lock().await;
+        let is_old = known.read_at.is_none_or(|at| at.elapsed() >= REFRESH);
+        if epoch > known.epoch && (is_old || !known.has_failed) || is_old && !known.nodes.is_empty() {
+            let names = self.catalog.departed().await;
+            (known.read_at, known.has_failed) = (Some(Instant::now()), names.is_err());
+            let departed = BTreeSet::from_iter(names.ok()?.iter().map(NodeKey::of));
+            known.nodes.retain(|key, back| {
+                self.groups.topology().member(*key).is_some()
+                    && back.get_or_insert_with(Instant::now).elapsed() < RETURN_TIME
+            });
+            known.nodes.extend(departed.into_iter().map(|key| (key, None)));
+            known.epoch = known.epoch.max(epoch);
+        }
+        (epoch <= known.epoch).then_some(known.nodes.len())
+    }
+}
