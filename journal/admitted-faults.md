@@ -123,7 +123,7 @@ Each is described as it was then, and some rows overlap.
 | hybrid-speculation-never-run | Hybrids with speculative decoding are no longer refused, although EAGLE, draft models and Mamba were never run (a risk) | not yet tried |  |
 | forked-child-cannot-connect | With an extension from `cargo build --workspace`, a forked child that closes its descriptors cannot connect; the shipped build avoids that by leaving a feature out | no bug | In a try with the package from `make build`, a forked child closed its descriptors and connected. No page offers an extension from `cargo build` |
 | lmcache-drops-partial-stores | Objects that only some ranks store again through LMCache are dropped, after being held locked for up to the timeout | not yet tried |  |
-| broken-idle-drive-goes-unnoticed | Nothing reads an idle drive, so a broken one is not made up for until it is used; the audit now uses it first (6450c611) | open | `idle-drive-fails-unnoticed` |
+| broken-idle-drive-goes-unnoticed | Nothing reads an idle drive, so a broken one is not made up for until it is used; the audit now uses it first (6450c611) | fixed | "Probe every drive, also one that nobody uses" |
 | expired-writer-repeats-a-write | A departed host's receipt goes after an hour, which is safe only if no owner's list of members is an hour behind; the journal argues that only a cancellation could be repeated | not yet tried |  |
 | deleted-versions-grow-for-ever | Each deleted version leaves two keys in etcd, and a backup reads all keys in one request of at most 256 MiB, which about a million would exceed (not tried) | open | `deleted-versions-grow-for-ever` |
 | descriptors-rise-without-disks | The soak without disks failed one of three runs on descriptors that rose by 3.2%, which is only partly explained | not yet tried |  |

@@ -164,12 +164,20 @@ impl Device {
         self.health.lock().has_failed_a_write()
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.health.lock().is_idle(Instant::now())
+    }
+
     pub(crate) fn needs_probe(&self) -> bool {
         self.health.lock().needs_probe(Instant::now())
     }
 
-    pub(crate) fn probed(&self, is_readable: bool) {
-        self.health.lock().probed(is_readable);
+    /// Reads a page to see whether the drive works. That is no traffic: it is not counted, and waits for no turn.
+    pub(crate) fn probe(&self, offset: u64) -> io::Result<Buffer> {
+        let mut page = self.pool.take(PAGE);
+        let read = self.operate(|| self.file.file.read_exact_at(&mut page, offset));
+        self.health.lock().probed(read.is_ok());
+        read.map(|()| page)
     }
 
     pub(crate) fn is_in_doubt(&self) -> bool {

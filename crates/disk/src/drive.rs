@@ -29,6 +29,7 @@ pub(crate) struct Drive {
     pub(crate) device: Arc<Device>,
     pub(crate) capacity_bytes: u64,
     shrinking: Mutex<Option<Shrinking>>,
+    /// Held during a probe. Nobody waits for it.
     last_probed: Mutex<Option<RecordId>>,
 }
 
@@ -178,19 +179,22 @@ impl Drive {
         result.map(|contents| contents.map(shorten))
     }
 
+    /// It has had an error, or has records whose loss nothing else would show.
+    pub(crate) fn needs_probe(&self) -> bool {
+        self.device.needs_probe() || self.device.is_idle() && self.index.lock().records() > 0
+    }
+
     /// Reads a page of a record, each time of another, so that one bad place does not condemn the drive.
     /// Without records it reads the first page. After a failed write it also writes the page back as it is.
     pub(crate) fn probe(&self) {
+        let Some(mut last) = self.last_probed.try_lock() else { return };
         // Nothing else changes the page while this is held.
         let writer = self.device.has_failed_a_write().then(|| self.writer.try_lock()).flatten();
-        let last = *self.last_probed.lock();
-        let next = self.index.lock().after(last);
-        *self.last_probed.lock() = next.map(|(id, _)| id);
+        let next = self.index.lock().after(*last);
+        *last = next.map(|(id, _)| id);
         let offset = next.map_or(0, |(_, offset)| offset);
         let page = pages_around(offset..offset + 1);
-        let read = self.device.read_range(page.clone());
-        self.device.probed(read.is_ok());
-        if let (Ok(bytes), Some(_writer)) = (read, writer) {
+        if let (Ok(bytes), Some(_writer)) = (self.device.probe(page.start), writer) {
             drop(self.device.write(page.start, &bytes));
         }
     }

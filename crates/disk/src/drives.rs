@@ -302,12 +302,14 @@ impl Drives {
 
     /// Whether [`Self::probe`] has anything to do. This is cheap.
     pub fn needs_probe(&self) -> bool {
-        self.all().any(|drive| drive.device.needs_probe())
+        self.all().any(|drive| drive.needs_probe())
     }
 
-    /// Tries again what has failed on each drive: to read, or to write. Call it every second.
+    /// Tries again what has failed on each drive: to read, or to write. It also reads from those that are idle.
+    ///
+    /// Call it every second, also while an earlier call waits for a drive that hangs.
     pub fn probe(&self) {
-        self.all().filter(|drive| drive.device.needs_probe()).for_each(|drive| drive.probe());
+        self.all().filter(|drive| drive.needs_probe()).for_each(|drive| drive.probe());
     }
 
     /// Whether no drive takes writes for now. This is cheap.

@@ -9,6 +9,8 @@ const SLOW_FOR: Duration = Duration::from_secs(30);
 const HUNG: Duration = Duration::from_secs(5);
 /// So does one that has failed this many probes in a row.
 const FAILED_PROBES: u32 = 5;
+/// One that has had no error is probed once it has done nothing for this long.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(64);
 
@@ -27,6 +29,7 @@ pub(crate) struct Health {
     backoff: Duration,
     has_failed_last: bool,
     failed_probes: u32,
+    succeeded_at: Option<Instant>,
     /// How many writes or discards have failed since the last write that did not.
     failed_writes: u32,
     /// When each operation that is under way began.
@@ -73,6 +76,10 @@ impl Health {
         (self.has_failed_last || self.failed_probes > 0 || self.has_failed_a_write()) && !self.is_hung(now)
     }
 
+    pub(crate) fn is_idle(&self, now: Instant) -> bool {
+        self.under_way.is_empty() && self.succeeded_at.is_none_or(|at| now >= at + PROBE_INTERVAL)
+    }
+
     pub(crate) fn probed(&mut self, is_readable: bool) {
         if is_readable && self.failed_probes >= FAILED_PROBES {
             // The probes themselves have made the wait as long as it is.
@@ -93,7 +100,7 @@ impl Health {
     }
 
     pub(crate) fn succeeded(&mut self, began: Instant, now: Instant) {
-        self.has_failed_last = false;
+        (self.has_failed_last, self.succeeded_at) = (false, Some(now));
         if now - began >= SLOW {
             self.slow_until = Some(now + SLOW_FOR);
         }

@@ -1,6 +1,6 @@
 //! Sessions on the drives.
 
-use tensorkeel_simcluster::{Shape, Sim, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, story};
 
 #[test]
 fn a_session_outlasts_its_home_and_then_a_second_host() {
@@ -158,4 +158,27 @@ fn a_stop_of_the_cluster_waits_for_writes_to_other_groups() {
 #[test]
 fn a_stop_of_the_cluster_has_a_transient_host_write_before_its_own_signal() {
     story(async || a_stop_keeps_the_states_of_the_last_host(true).await);
+}
+
+#[test]
+fn a_drive_that_fails_while_nobody_uses_it_is_made_up_for() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+        sim.flush_memory().await?;
+        sim.rest(200).await;
+        let mut holders = Vec::new();
+        for host in 0..5 {
+            holders.extend((sim.client(host).status().await?.disk.fragments > 0).then_some(host));
+        }
+
+        sim.set_drive(holders[0], 0, Some(DriveFault::Failed));
+        sim.rest(30).await;
+        sim.lose_power(holders[1]);
+        sim.rest(5).await;
+
+        assert_eq!(sim.cache(holders[2]).read("agent").await?.len(), 100);
+        Ok(())
+    });
 }

@@ -649,10 +649,10 @@ impl Disks {
             self.groups.rest(UPKEEP_INTERVAL).await;
             self.holder.drives().inspect(|drives| drives.trim());
             self.exchange.buffers.trim();
-            // That shows whether a drive that has had an error gives nothing else, and when it works again.
+            // That shows whether a drive gives only errors, and when it works again. One that hangs holds up no other.
             if self.holder.drives().is_some_and(Drives::needs_probe) {
                 let holder = self.holder.clone();
-                drop(spawn_blocking(move || holder.drives().map(Drives::probe)).await);
+                drop(spawn_blocking(move || holder.drives().map(Drives::probe)));
             }
         }
     }
