@@ -19,6 +19,7 @@ This is open, apart from the case of a move.
 | Wait for the home | It gives up the first, [as was once done](lifetime-outlasts-a-silent-home.md) |
 | Hide the record, and let a home that shows a use revive it | It gives up the second: a confirmed `Miss` is followed by the old list. An open meanwhile must still end it |
 | Answer `Unavailable` for a hidden record | A dead host's names could not be used for as long as it is a member |
+| A home that is cut off stops serving the session once its lifetime has passed | The session is then no longer in use, but its engine loses it all the same, and sooner |
 | The home reports its uses through etcd | It helps only a home that still reaches etcd |
 
 **Left to try.** The returning home could offer its bytes as a recovered list, for the next turn to adopt. The session would still be freed, but not computed again.
