@@ -122,7 +122,7 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
         command,
     };
     let prefetch = (ask(Channel::Moves), 1u8, &foreign);
-    let described = (Channel::Fetch, 1u8, vec![(chunk.id, &absent[..], 0u8)]);
+    let described = (Channel::Fetch, 1u8, vec![(chunk.id, &absent[..], 0u8, None::<()>)]);
     let lure = [encode((Channel::Directory, &create)), encode(prefetch), encode(&described)];
 
     let (head, epoch) = (KeyId::of(&namespace, b"k"), session.handle().epoch);
