@@ -39,7 +39,9 @@ def site(tmp_path_factory):
 
         folders = version("released", TINY, lambda it: it | UNUSED), version("experts", GPT_OSS)
         with running(*map(engine, folders)) as (plain, lossy):
-            yield SimpleNamespace(version=version, engine=engine, plain=plain, lossy=lossy)
+            yield SimpleNamespace(
+                socket=cluster.socket(0), version=version, engine=engine, plain=plain, lossy=lossy
+            )
 
 
 def test_an_engine_whose_reload_leaves_the_experts_old_says_so_and_shares_nothing(site):
@@ -102,3 +104,30 @@ def test_a_reload_that_goes_on_where_a_failed_one_has_stopped_is_not_trusted():
 
             engine.switch_to(good)
             assert engine.generate(stored_by(engine)[0]).cached_tokens == WHOLE
+
+
+def test_an_engine_without_the_connector_gets_the_new_tied_head(site):
+    old, new = site.version("alone", TINY), site.version("alone-trained", TINY_RETRAINED)
+    engines = [Vllm(it, site.socket, ["--load-format", "tensorkeel"]) for it in (old, new)]
+    with running(*engines) as (switched, started):
+        switched.switch_to(new)
+
+        assert switched.generate(tokens := prompt("tied")).tokens == started.generate(tokens).tokens
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_an_engine_serves_and_shares_on_after_a_switch_that_cannot_be_made(ranks):
+    with cluster_of(2) as cluster:
+        client, flags = cluster.connect(0), ["--load-format", "tensorkeel", *connector()]
+        for version, folder in {"1": TINY, "2": TINY_RETRAINED}.items():
+            client.publish("policy", version, folder, timeout=300)
+        first, deleted = (checkout(client, "policy", version) for version in "12")
+        client.delete_version("policy", "2", timeout=300)
+        with running(Vllm(first, cluster.socket(0), [*flags, "--tensor-parallel-size", ranks])) as (engine,):
+            tokens, expected = stored_by(engine)
+
+            with engine.paused(), pytest.raises(HTTPError):
+                engine.reload(deleted)
+
+            answer = engine.generate(tokens)
+            assert (answer.tokens, answer.cached_tokens) == (expected, WHOLE)

@@ -86,6 +86,11 @@ class Loads:
         return any(not (ignored and re.search(ignored, name)) for name in lacking)
 
 
+def forget_given() -> None:
+    """The engine has loaded none of what our loader has given since its update began."""
+    _given.clear()
+
+
 def noting(
     folder: StrPath, tensors: Iterable[tuple[str, torch.Tensor]]
 ) -> Iterator[tuple[str, torch.Tensor]]:

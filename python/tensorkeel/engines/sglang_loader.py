@@ -3,7 +3,7 @@
 import os
 from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -16,12 +16,14 @@ import tensorkeel as tk
 from tensorkeel.engines.checkout import mirror, open_weights
 from tensorkeel.engines.provenance import noting
 from tensorkeel.engines.sglang_filling import has_own_head
-from tensorkeel.engines.tensors import private_tensors
+from tensorkeel.engines.tensors import emptying, failing_together, private_tensors
 
 Tensors = Iterator[tuple[str, torch.Tensor]]
 _Shapes = set[tuple[str, torch.Size]]
 
 _STACKING = [("MergeModulelist", 0), ("Concatenate", 1)]
+
+on_all_ranks = partial(failing_together, control_request_all_gather_object)
 
 
 class _WayBack:
@@ -62,22 +64,10 @@ def weights_of(loader: Any, source: Any) -> Tensors:
     read = _tensors(loader, source)
     if source.model_config and not source.model_config.is_draft_model:
         way_back.check(source.model_or_path, iter(read), source.model_config)
-    tensors = noting(source.model_or_path, _emptying(read))
+    tensors = noting(source.model_or_path, emptying(read))
     if (draft := loader.load_config.draft_model_idx) is None:
         return ((source.prefix + name, tensor) for name, tensor in tensors)
     return cast(Tensors, loader._filter_mtp_weights(tensors, source.prefix, draft))
-
-
-@contextmanager
-def on_all_ranks() -> Iterator[None]:
-    """Fails on every rank if it fails on one, which would keep old weights beside the others' new ones."""
-    try:
-        yield
-    except Exception as error:
-        control_request_all_gather_object(repr(error))
-        raise
-    if failure := next(filter(None, control_request_all_gather_object(None)), None):
-        raise ValueError(f"another rank cannot load these weights: {failure}")
 
 
 def unstacked(tensors: Tensors, config: Any) -> Tensors:
@@ -106,11 +96,6 @@ def _saved_names(name: str, config: Any) -> list[str]:
         if steps in (_STACKING[:1], _STACKING) and name.endswith(stack := rule.target_patterns[0]):
             return [name.removesuffix(stack) + part for part in rule.source_patterns]
     return []
-
-
-def _emptying(tensors: deque[tuple[str, torch.Tensor]]) -> Tensors:
-    while tensors:
-        yield tensors.popleft()
 
 
 def _tensors(loader: Any, source: Any) -> deque[tuple[str, torch.Tensor]]:

@@ -7,7 +7,9 @@ Some models change what they are given, which the mapping allows. Some keep it, 
 import gc
 import threading
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -47,6 +49,24 @@ def private_tensors(
                     yield name, _tensor(view, entry["dtype"], entry["shape"])
         finally:
             _lent.shards.append(views)
+
+
+def emptying(tensors: deque[tuple[str, torch.Tensor]]) -> Iterator[tuple[str, torch.Tensor]]:
+    """Keeps none that it has given."""
+    while tensors:
+        yield tensors.popleft()
+
+
+@contextmanager
+def failing_together(gather: Callable[[str | None], Sequence[str | None]]) -> Iterator[None]:
+    """Fails on every rank if it fails on one, which would keep old weights beside the others' new ones."""
+    try:
+        yield
+    except Exception as error:
+        gather(repr(error))
+        raise
+    if failure := next(filter(None, gather(None)), None):
+        raise ValueError(f"another rank cannot load these weights: {failure}")
 
 
 def detach_kept() -> None:

@@ -1,6 +1,7 @@
 """``--load-format tensorkeel``: weights from the node's memory, for a model folder that is a checkout."""
 
 import time
+from collections import deque
 from collections.abc import Iterator
 from functools import partial
 from pathlib import PurePosixPath
@@ -14,24 +15,34 @@ from vllm.model_executor.model_loader.weight_utils import _natural_sort_key
 import tensorkeel as tk
 from tensorkeel.engines.checkout import indexed_shards, open_weights, tensor_entries
 from tensorkeel.engines.provenance import noting
-from tensorkeel.engines.tensors import detach_kept, private_tensors
-from tensorkeel.engines.vllm import reloads
+from tensorkeel.engines.tensors import detach_kept, emptying, private_tensors
+from tensorkeel.engines.vllm import refusals, reloads
 
 
 class TensorkeelLoader(DefaultModelLoader):
     """vLLM's own loader, with its checks for missing tensors, and another source."""
 
     _config_format = "auto"
+    _is_first_load = False
 
     def create_model(self, *arguments: Any, **options: Any) -> Any:
         model = super().create_model(*arguments, **options)
         reloads.before_first_load(model)
+        refusals.install()
         return model
 
     def load_weights(self, model: Any, model_config: Any) -> None:
-        self._config_format = model_config.config_format
+        self._config_format, self._is_first_load = model_config.config_format, True
         super().load_weights(model, model_config)
         detach_kept()
+
+    def get_all_weights(self, model_config: Any, model: Any) -> Iterator[tuple[str, torch.Tensor]]:
+        """A reload empties the model once this returns, so by then it is done with the node."""
+        tensors: Iterator[tuple[str, torch.Tensor]] = super().get_all_weights(model_config, model)
+        if self._is_first_load:
+            return tensors
+        with refusals.of_all_ranks():
+            return emptying(deque(tensors))
 
     def download_model(self, model_config: Any) -> None:
         with open_weights(tk.connect(lightly=True), model_config.model) as weights:

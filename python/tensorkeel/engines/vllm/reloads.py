@@ -46,18 +46,6 @@ class Reload:
         finally:
             layerwise._layerwise_process = process
 
-    def repack_tied_heads(self) -> None:
-        """On the CPU a head computes from a packed copy, which vLLM leaves old if the head is tied."""
-        from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
-
-        for layer in self._model.modules():
-            if (
-                isinstance(layer, ParallelLMHead)
-                and hasattr(layer, "cpu_linear")
-                and layer not in self._is_full
-            ):
-                layer.quant_method.process_weights_after_loading(layer)
-
     def left_out(self, lacked_tensors: bool) -> list[str]:
         """The tensors that it has not filled. A gap is padding, unless the version ``lacked_tensors``."""
         from vllm.model_executor.layers.attention import is_deferred_attention_layer
@@ -98,6 +86,7 @@ class Reload:
 def before_first_load(model: torch.nn.Module) -> None:
     """Notes what can no longer be seen once the weights are in their kernels' form."""
     _hash_before_packing()
+    _repack_tied_heads()
     _views.update({layer: names for layer in model.modules() if (names := _views_in(layer))})
 
 
@@ -135,3 +124,25 @@ def _hash_before_packing() -> None:
         pack(layer, remove_weight)
 
     utils.dispatch_cpu_unquantized_gemm = hash_and_pack
+
+
+@cache
+def _repack_tied_heads() -> None:
+    """On the CPU a head computes from a packed copy, which a reload leaves old if the head is tied."""
+    from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
+    from vllm.model_executor.model_loader.reload import inplace, layerwise
+
+    finalize = inplace.finalize_layerwise_reload
+
+    def is_skipped(layer: torch.nn.Module) -> bool:
+        info = layerwise.get_layerwise_info(layer)
+        return hasattr(layer, "cpu_linear") and info.can_load() and not info.load_numel
+
+    @wraps(finalize)
+    def finalize_and_repack(model: torch.nn.Module, config: Any) -> None:
+        heads = [it for it in model.modules() if isinstance(it, ParallelLMHead) and is_skipped(it)]
+        finalize(model, config)
+        for head in heads:
+            head.quant_method.process_weights_after_loading(head)
+
+    inplace.finalize_layerwise_reload = finalize_and_repack

@@ -180,7 +180,6 @@ class RankWeights:
             reload(*arguments, **options)
         if not (_is_as_at_the_start(*arguments, **options) and (version := loads.version())):
             return
-        followed.repack_tied_heads()
         # This also waits for the device, which the threads that hash do not.
         if not (digest := self._changes and self._changes.digest(afresh=True)):
             return
