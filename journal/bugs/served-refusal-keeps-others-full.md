@@ -1,15 +1,15 @@
-# Served refusal keeps others full
+# A refusal that was served keeps other hosts full
 
-**How it showed.** A tenant's append gets `Full` for a minute after another host's refused call was served.
+**How it showed.** A tenant's append got `Full` for a minute, after another host's had been refused once and then stored.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** The script's first lines have it. It probably came with the [new rule for quotas](standbys-evict-a-tenants-sessions.md); the earlier build was not run.
+**Cause.** A node reported a refusal for a minute, whatever had become of it. Two that did not fit the quota together each got too little.
 
-**Fix.** None yet.
+**Fix.** A refusal that has not recurred for five seconds is forgotten as soon as all nodes' refusals exceed the quota.
 
-**Test.** `known_issues/served-refusal-keeps-others-full.py` is expected to fail.
+**Test.** `a_refusal_that_was_served_gives_way_to_another_hosts` in `crates/simcluster/tests/stories/shares.rs`.
 
-**Cost.** None.
+**Cost.** The session that was served first then has no precedence, and is evicted for the later one.
 
-**Wrong guesses.** None.
+**Wrong guesses.** That a refusal should end once its call is served. Its minute is also what keeps the new session whole while idle nodes evict.

@@ -309,3 +309,24 @@ fn a_disk_quota_evicts_the_idlest_sessions_whichever_hosts_have_them() {
         Ok(())
     });
 }
+
+#[test]
+fn a_refusal_that_was_served_gives_way_to_another_hosts() {
+    story(async || {
+        let sim = start(4).await;
+        let (first, second) = (limit(&sim, 0, 32).await?, sim.cache(1).for_tenant("acme")?);
+        sim.eventually(async || Ok(append(&first, "first", 0..20).await?)).await?;
+        sim.rest(3).await;
+
+        sim.within(Duration::from_secs(15), async || Ok(append(&second, "second", 20..40).await?)).await?;
+
+        sim.rest(120).await;
+        assert_eq!(second.read("second").await?.len(), 20);
+        assert!(held_blocks(&sim).await? <= 32);
+        Ok(())
+    });
+}
+
+async fn held_blocks(sim: &Sim) -> Result<u64> {
+    Ok(sim.client(0).tenants().await?[0].memory_bytes / LEN)
+}

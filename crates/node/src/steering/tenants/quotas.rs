@@ -23,6 +23,8 @@ const REPORT_LIFETIME: Duration = INTERVAL.saturating_mul(4);
 const PEAK_LIFETIME: Duration = Duration::from_secs(3600);
 /// For so long a call that was refused may be repeated, and goes before other nodes' idle blocks.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
+/// One that has not recurred for so long gives way to other nodes', which have had the time to be reported and answered.
+const REFUSAL_PRECEDENCE: Duration = Duration::from_secs(5);
 /// An excess of spares or on the drives is evicted once so many answers have shown it. That outlasts any report, so what
 /// has only moved is no excess.
 const PATIENCE: usize = 6;
@@ -60,6 +62,12 @@ impl Peak {
 impl History {
     fn peaks(&self) -> Needs {
         Needs { turns: self.turns.bytes(), refused: self.refused.bytes(), spares: self.spares.bytes() }
+    }
+
+    /// Forgets a refusal whose call has been served or given up, if those of `all` nodes do not fit the `quota` together.
+    fn give_way(&mut self, all: &Figures, quota: u64) {
+        let is_past = |end: Instant| end + REFUSAL_PRECEDENCE <= Instant::now() + REFUSAL_LIFETIME;
+        self.refused.0.take_if(|(_, end)| all.refused > quota.into() && is_past(*end));
     }
 
     /// Notes the excesses of an answer, and gives what has lasted of each.
@@ -154,6 +162,7 @@ impl Tenants {
                 in_memory.extend(share.map(|share| (root.clone(), share.bytes.max(last))));
                 let mut on_disk = *of_all_disks;
                 if let Some((own, all)) = answer.filter(|_| is_fresh) {
+                    history.give_way(all, of_all_memory.unwrap_or(u64::MAX));
                     let of_drives = of_all_disks.map_or(0, |quota| all.disk_excess(quota));
                     let [of_spares, of_drives] =
                         history.lasting([share.map_or(0, |it| it.spare_excess.into()), of_drives]);
