@@ -43,10 +43,13 @@ pub struct Usage {
 /// If they are all that it reports, it has the equal part of a node that reports nothing.
 pub fn of_memory(quota: u64, own: Usage, all: Usage, peak: u64, nodes: u64) -> u64 {
     let by_demand = share(quota, own.wanted as u64, all.wanted, nodes);
-    let by_holding = (u128::from(quota) * own.held).checked_div(all.held).unwrap_or(0) as u64;
     let unheld = u128::from(quota).saturating_sub(all.held - own.held) as u64;
     let at_first = if own.wanted == 0 && peak > 0 { quota / nodes } else { 0 };
-    by_demand.max(at_first).max(by_holding).max(unheld.min(peak.saturating_mul(2)))
+    by_demand.max(at_first).max(by_holding(quota, own, all)).max(unheld.min(peak.saturating_mul(2)))
+}
+
+fn by_holding(quota: u64, own: Usage, all: Usage) -> u64 {
+    (u128::from(quota) * own.held).checked_div(all.held).unwrap_or(0) as u64
 }
 
 /// The largest figures that a node's calls have needed for one tenant.
@@ -71,6 +74,8 @@ pub struct Figures {
     pub spare: Usage,
     /// See [`Needs::refused`].
     pub refused: u128,
+    /// What cannot be evicted, without sessions that have just arrived.
+    pub pinned: u128,
     /// All that is on the drives.
     pub disk_bytes: u128,
     /// See [`Self::disk_ages()`].
@@ -112,9 +117,9 @@ impl Figures {
     }
 
     fn each(&mut self) -> impl Iterator<Item = &mut u128> {
-        let Self { primary, primary_bytes, spare, refused, disk_bytes, disk_ages } = self;
+        let Self { primary, primary_bytes, spare, refused, pinned, disk_bytes, disk_ages } = self;
         let usages = [primary, spare].into_iter().flat_map(|Usage { wanted, held }| [wanted, held]);
-        usages.chain([primary_bytes, refused, disk_bytes]).chain(disk_ages.as_flattened_mut())
+        usages.chain([primary_bytes, refused, pinned, disk_bytes]).chain(disk_ages.as_flattened_mut())
     }
 
     /// By how much all nodes together are beyond a `quota` of the drives.
@@ -153,7 +158,9 @@ impl MemoryShare {
         // A call that cannot do with less goes before others' idle blocks.
         let for_refused = share(quota, own.refused as u64, all.refused, nodes).min(own.refused as u64);
         let claim = of_memory(quota, own.primary, all.primary, peaks.turns, nodes);
-        let claim = claim.max(for_refused).max(primary.min(unheld));
+        // No node can give up what it has pinned. An excess that is there already goes in proportion, as any other.
+        let most = without(all.pinned - own.pinned).max(by_holding(quota, own.primary, all.primary));
+        let claim = claim.max(for_refused).max(primary.min(unheld)).min(most);
         let for_spares = of_memory(without(all.primary.held), own.spare, all.spare, peaks.spares, nodes);
         let (primary, spares) = (primary.min(claim), own.spare.held as u64);
         Self {

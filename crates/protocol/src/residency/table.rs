@@ -33,7 +33,7 @@ const UNREAD_AGEING_DIVISOR: u64 = 3;
 const TAIL_DIVISOR: u64 = 12;
 /// A head counts as this many times younger than it is. `journal/serving-more.md` has the measurements for both.
 const HEAD_AGEING_DIVISOR: u64 = 4;
-const QUEUES: usize = Queue::Unwritten as usize + 1;
+const QUEUES: usize = Queue::Pinned as usize + 1;
 
 /// A handle on memory. Dropping it frees that memory, unless it is pinned.
 pub trait Payload {
@@ -139,6 +139,8 @@ enum Queue {
     Reused,
     Named,
     Unwritten,
+    /// No search for victims looks here.
+    Pinned,
 }
 
 const BACKED: [Queue; 4] = [Queue::PackableHead, Queue::Packable, Queue::BackedHead, Queue::Backed];
@@ -151,7 +153,9 @@ pub struct Table<P, T> {
     queues: [BTreeSet<(u64, EntryId)>; QUEUES],
     queued_bytes: [u64; QUEUES],
     /// What the spares and replicas of each tenant count against its quota, by its name.
-    tenants_spare_bytes: BTreeMap<String, u64>,
+    tenants_spare_bytes: TenantsBytes,
+    /// The same for what it has pinned.
+    tenants_pinned_bytes: TenantsBytes,
     last_use: u64,
     /// Otherwise heads age like all else.
     pub(super) spares_heads: bool,
@@ -161,6 +165,30 @@ pub struct Table<P, T> {
     log: Option<Box<ChangeLog>>,
     /// Where the next log starts, so that no position of an earlier one is taken for its own.
     next_log_start: u64,
+}
+
+/// So many bytes of each tenant, by its name.
+#[derive(Default)]
+struct TenantsBytes(BTreeMap<String, u64>);
+
+impl TenantsBytes {
+    fn of(&self, root: &Namespace) -> u64 {
+        root.tenant().and_then(|name| self.0.get(name)).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, tenant: Option<&str>, bytes: u64) {
+        if let Some(tenant) = tenant {
+            *self.0.entry(tenant.into()).or_default() += bytes;
+        }
+    }
+
+    fn subtract(&mut self, tenant: Option<&str>, bytes: u64) {
+        if let Some((tenant, all)) = tenant.and_then(|it| self.0.remove_entry(it))
+            && all > bytes
+        {
+            self.0.insert(tenant, all - bytes);
+        }
+    }
 }
 
 /// A position in the order of eviction.
@@ -180,7 +208,8 @@ impl<P: Payload, T> Table<P, T> {
             vacant,
             queues,
             queued_bytes,
-            tenants_spare_bytes: BTreeMap::new(),
+            tenants_spare_bytes: TenantsBytes::default(),
+            tenants_pinned_bytes: TenantsBytes::default(),
             last_use,
             spares_heads: true,
             scanned_bytes,
@@ -394,7 +423,12 @@ impl<P: Payload, T> Table<P, T> {
 
     /// What the spares and replicas of the tenant with this `root` count against its quota.
     pub fn spare_bytes_of(&self, root: &Namespace) -> u64 {
-        root.tenant().and_then(|name| self.tenants_spare_bytes.get(name)).copied().unwrap_or(0)
+        self.tenants_spare_bytes.of(root)
+    }
+
+    /// The same for its pinned sessions.
+    pub fn pinned_bytes_of(&self, root: &Namespace) -> u64 {
+        self.tenants_pinned_bytes.of(root)
     }
 
     /// The memory of replicas.
@@ -507,9 +541,8 @@ impl<P: Payload, T> Table<P, T> {
                 entry.filed = Some((queue, used));
                 self.queues[queue as usize].insert((used, id));
                 self.queued_bytes[queue as usize] += bytes;
-                if let Some(tenant) = entry.tenant_if_spare(queue) {
-                    *self.tenants_spare_bytes.entry(tenant.into()).or_default() += entry.quota_bytes();
-                }
+                self.tenants_spare_bytes.add(entry.tenant_if(queue <= Queue::Replica), entry.quota_bytes());
+                self.tenants_pinned_bytes.add(entry.tenant_if(queue == Queue::Pinned), entry.quota_bytes());
             }
         }
         result
@@ -521,12 +554,8 @@ impl<P: Payload, T> Table<P, T> {
         {
             self.queues[queue as usize].remove(&(used, id));
             self.queued_bytes[queue as usize] -= entry.bytes();
-            if let Some((tenant, bytes)) =
-                entry.tenant_if_spare(queue).and_then(|it| self.tenants_spare_bytes.remove_entry(it))
-                && bytes > entry.quota_bytes()
-            {
-                self.tenants_spare_bytes.insert(tenant, bytes - entry.quota_bytes());
-            }
+            self.tenants_spare_bytes.subtract(entry.tenant_if(queue <= Queue::Replica), entry.quota_bytes());
+            self.tenants_pinned_bytes.subtract(entry.tenant_if(queue == Queue::Pinned), entry.quota_bytes());
         }
     }
 }
@@ -583,7 +612,7 @@ impl<P: Payload, T> Entry<P, T> {
 
     /// Whether evicting it may cost a recomputation.
     pub fn is_only_copy(&self) -> bool {
-        self.queue() > Some(Queue::Backed)
+        self.queue().is_some_and(|queue| Queue::Backed < queue && queue < Queue::Pinned)
     }
 
     /// Whether it is part of a chain.
@@ -599,8 +628,8 @@ impl<P: Payload, T> Entry<P, T> {
         self.queue().is_some_and(|queue| queue <= Queue::Replica)
     }
 
-    fn tenant_if_spare(&self, queue: Queue) -> Option<&str> {
-        self.session.as_ref().filter(|_| queue <= Queue::Replica)?.namespace.tenant()
+    fn tenant_if(&self, counts: bool) -> Option<&str> {
+        self.session.as_ref().filter(|_| counts)?.namespace.tenant()
     }
 
     pub(super) fn is_unwritten(&self) -> bool {
@@ -618,7 +647,7 @@ impl<P: Payload, T> Entry<P, T> {
             self.payload.as_ref()?.is_packable() && !self.is_dense && self.origin == Origin::Named;
         let is = |class: Class| self.references[class as usize] > 0;
         Some(match self.origin {
-            _ if is(Class::Pinned) => return None,
+            _ if is(Class::Pinned) => Queue::Pinned,
             _ if self.is_abandoned && !is(Class::Unwritten) => Queue::Spare,
             _ if is(Class::Unwritten) => Queue::Unwritten,
             _ if is(Class::Primary) && self.is_on_disk && self.unbacked == 0 => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::{Cache, Error};
+use tensorkeel_client::{Cache, Error, Retention};
 use tensorkeel_simcluster::{Shape, Sim, block, key, story};
 
 const LEN: u64 = 64 << 10;
@@ -329,4 +329,32 @@ fn a_refusal_that_was_served_gives_way_to_another_hosts() {
 
 async fn held_blocks(sim: &Sim) -> Result<u64> {
     Ok(sim.client(0).tenants().await?[0].memory_bytes / LEN)
+}
+
+#[test]
+fn no_host_is_given_what_others_have_pinned() {
+    story(async || {
+        let sim = start(4).await;
+        limit(&sim, 0, 32).await?;
+
+        for (host, blocks) in [(0, 28), (1, 28), (2, 10), (2, 4)] {
+            let (acme, name) = (sim.cache(host).for_tenant("acme")?, sim.name(host));
+            acme.open(&name).await?;
+            acme.retain(&name, Retention::Pinned).await?;
+            let first = 100 * host as u64;
+            for _ in 0..30 {
+                match append(&acme, &name, first..first + blocks).await {
+                    Err(Error::Full(_)) => sim.rest(1).await,
+                    outcome => {
+                        outcome?;
+                        break;
+                    }
+                }
+            }
+        }
+
+        sim.rest(30).await;
+        assert_eq!(held_blocks(&sim).await?, 28 + 4);
+        Ok(())
+    });
 }

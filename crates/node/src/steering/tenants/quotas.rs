@@ -36,6 +36,8 @@ type Wants = BTreeMap<Tenant, Figures>;
 struct History {
     turns: Peak,
     refused: Peak,
+    /// The last report was the first with a refusal.
+    is_newly_refused: bool,
     spares: Peak,
     last_share: u64,
     /// What the last answers have shown: this node's excess of spares, and that of all drives.
@@ -62,6 +64,14 @@ impl Peak {
 impl History {
     fn peaks(&self) -> Needs {
         Needs { turns: self.turns.bytes(), refused: self.refused.bytes(), spares: self.spares.bytes() }
+    }
+
+    /// Since their reports, others may have stored and pinned what they were refused. So a new refusal waits for the next.
+    fn share(&self, quota: u64, own: &Figures, mut all: Figures, nodes: u64) -> MemoryShare {
+        if self.is_newly_refused {
+            all.pinned += all.refused - own.refused;
+        }
+        MemoryShare::of(quota, own, &all, self.peaks(), nodes)
     }
 
     /// Forgets a refusal whose call has been served or given up, if those of `all` nodes do not fit the `quota` together.
@@ -153,7 +163,7 @@ impl Tenants {
                 let (root, answer) = (tenant.root(), answered.0.get(tenant).zip(answered.1.get(tenant)));
                 let history = histories.entry(tenant.clone()).or_default();
                 let share = of_all_memory.map(|quota| match answer {
-                    Some((own, all)) => MemoryShare::of(quota, own, all, history.peaks(), nodes),
+                    Some((own, all)) => history.share(quota, own, *all, nodes),
                     None => MemoryShare::unanswered(quota, memory.arena().bytes_in(root), nodes),
                 });
                 shares.extend(share.map(|share| (root.clone(), share)));
@@ -198,6 +208,7 @@ impl Tenants {
         let needs = memory.take_needs(root);
         history.turns.note(needs.turns, PEAK_LIFETIME);
         history.spares.note(needs.spares, PEAK_LIFETIME);
+        history.is_newly_refused = needs.refused > 0 && history.refused.bytes() == 0;
         history.refused.note(needs.refused, REFUSAL_LIFETIME);
         let is_home = |session: &SessionId| self.sessions.role(session) == Some(Role::Home);
         let ([arrived, arriving], due) = memory.review_loans(root, INTERVAL * PATIENCE as u32, is_home);
@@ -212,6 +223,7 @@ impl Tenants {
             primary_bytes: primary.into(),
             spare: usage(spares.saturating_sub(arriving), needs.spares),
             refused,
+            pinned: memory.pinned_bytes_of(root).saturating_sub(arrived).into(),
             ..Figures::default()
         }
     }

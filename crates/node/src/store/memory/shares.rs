@@ -58,7 +58,12 @@ impl Memory {
         self.residency.borrow().table.spare_bytes_of(root)
     }
 
-    /// Evicts about `bytes` of them.
+    /// The same for its pinned sessions.
+    pub(crate) fn pinned_bytes_of(&self, root: &Namespace) -> u64 {
+        self.residency.borrow().table.pinned_bytes_of(root)
+    }
+
+    /// Evicts about `bytes` of its spares and replicas.
     pub(crate) fn shed_spares(&self, root: &Namespace, bytes: u64) {
         self.residency.borrow_mut().shed_spares(root, bytes);
     }
