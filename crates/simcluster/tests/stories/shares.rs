@@ -358,3 +358,24 @@ fn no_host_is_given_what_others_have_pinned() {
         Ok(())
     });
 }
+
+#[test]
+fn what_is_cut_narrower_for_want_of_a_holder_counts_against_a_disk_quota() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--cache-stripe=3+1")).await;
+        sim.client(0).set_tenant_quotas("acme", None, Some(32 * LEN)).await?;
+        sim.rest(10).await;
+        sim.kill(3);
+        sim.ready().await?;
+
+        for at in 0..32 {
+            append(&sim.cache(0).for_tenant("acme")?, &at.to_string(), 2 * at..2 * at + 2).await?;
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+
+        sim.rest(20).await;
+        let held = sim.client(0).tenants().await?[0].disk_bytes;
+        assert!((24 * LEN..=32 * LEN).contains(&held), "{held}");
+        Ok(())
+    });
+}

@@ -1,7 +1,7 @@
 //! Estimates how long tenants' fragments here have been idle, for their quotas.
 
 use tensorkeel_core::Namespace;
-use tensorkeel_protocol::disk::{Stored, layout_of};
+use tensorkeel_protocol::disk::{Standing, Stored, layout_of};
 use tensorkeel_protocol::shares::{Figures, age_of};
 
 use super::Disks;
@@ -31,10 +31,15 @@ impl Disks {
         }
     }
 
+    /// While a group lacks a holder, the others are the place of what was cut narrower for them.
     fn is_in_place(&self, stored: &Stored) -> bool {
         self.groups.in_force(stored.stripe).is_none_or(|group| {
             let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
-            group.holders.iter().zip(fragments).any(|it| it == (&self.groups.me.key, stored.id.fragment))
+            let (me, is_up) =
+                (&self.groups.me.key, |it: &_| matches!(self.groups.standing_of(*it), Some(Standing::Up(_))));
+            let is_narrower = stored.id.fragment.needed() < group.data.into() && group.holders.contains(me);
+            group.holders.iter().zip(fragments).any(|it| it == (me, stored.id.fragment))
+                || is_narrower && !group.holders.iter().all(is_up)
         })
     }
 }
