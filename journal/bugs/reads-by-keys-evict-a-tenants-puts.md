@@ -1,15 +1,13 @@
-# Reads by keys evict a tenants puts
+# Reads by keys evict a tenant's puts
 
-**How it showed.** A tenant within its quota loses put blocks when it reads them on other hosts.
+**How it showed.** A tenant within its quota lost blocks for good, merely by reading them by their keys on other hosts.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** The script's first lines have it. It probably came with the [new rule for quotas](standbys-evict-a-tenants-sessions.md); the earlier build was not run.
+**Cause.** A spare that had been read three times was kept, and counted, like an only copy. Also, a fetch evicted only copies for the slack of an eviction, or for a share that had yet to grow.
 
-**Fix.** None yet.
+**Fix.** To a tenant's quota a popular spare is a spare, and goes before all that the node answers for. The slack takes no other block if spares cover the excess. A fetch for an engine may use all that other nodes do not answer for.
 
-**Test.** `known_issues/reads-by-keys-evict-a-tenants-puts.py` is expected to fail.
+**Test.** `reads_by_keys_on_other_hosts_cost_a_tenant_within_its_quota_nothing` in `crates/simcluster/tests/stories/shares.rs`.
 
-**Cost.** None.
-
-**Wrong guesses.** None.
+**Cost.** A tenant at its quota fetches a popular prompt again and again.

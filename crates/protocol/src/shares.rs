@@ -89,6 +89,8 @@ pub struct MemoryShare {
     pub quota_bytes: u64,
     /// In all.
     pub bytes: u64,
+    /// In all, for copies that an engine waits for. They cost no block while other nodes have only spares to give up.
+    pub copy_bytes: u64,
     /// In all, for copies that no engine waits for.
     pub background_bytes: u64,
     /// What it could grow to, without another node evicting more than spares.
@@ -145,6 +147,7 @@ impl MemoryShare {
         Self {
             quota_bytes: quota,
             bytes,
+            copy_bytes: bytes,
             background_bytes: bytes,
             uncontested_bytes: quota,
             ..Self::default()
@@ -163,9 +166,11 @@ impl MemoryShare {
         let claim = claim.max(for_refused).max(primary.min(unheld)).min(most);
         let for_spares = of_memory(without(all.primary.held), own.spare, all.spare, peaks.spares, nodes);
         let (primary, spares) = (primary.min(claim), own.spare.held as u64);
+        let bytes = claim.max(primary + for_spares.max(spares)).min(quota);
         Self {
             quota_bytes: quota,
-            bytes: claim.max(primary + for_spares.max(spares)).min(quota),
+            bytes,
+            copy_bytes: bytes.max(unheld),
             background_bytes: (primary + for_spares).min(quota),
             uncontested_bytes: claim.max(unheld),
             spare_excess: spares.saturating_sub(for_spares),

@@ -48,6 +48,7 @@ impl IncomingChunk {
         need: Need<'_>,
     ) -> Option<Self> {
         let lens: Vec<_> = blocks.iter().map(|block| block.len).collect();
+        let need = Need { is_copy: true, ..need };
         let _allowance =
             memory.allow(&namespace, lens.iter().copied().map(u64::from).sum(), &need).await.ok()?;
         let draft = memory.reserve(&lens, need).await.ok()?;

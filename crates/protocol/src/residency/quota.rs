@@ -44,6 +44,10 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// Evicts `excess` for `claim`, which has been waiting `since` then.
     pub fn shed(&mut self, now: Time, since: Time, excess: Excess, claim: &Claim) -> Shed {
         let (mut cursor, mut victims, mut bytes) = (claim.cursor(), Vec::new(), 0);
+        // A tenant's quota is for all nodes, so what it keeps twice is at the cost of what it keeps once.
+        let is_tenants = excess.namespace.tenant().is_some();
+        cursor.takes_spares_first = is_tenants;
+        let mut spare_bytes = 0;
         // A write pins its chunks.
         let mut pinned_unwritten = 0;
         while bytes < excess.wanted_bytes()
@@ -55,11 +59,13 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             }
             match (entry.is_unwritten(), entry.is_pinned()) {
                 (true, _) if bytes >= excess.bytes => break,
+                _ if is_tenants && spare_bytes >= excess.bytes && !entry.is_spare() => break,
                 (true, true) => pinned_unwritten += entry.quota_bytes(),
                 (false, true) => {}
                 (is_unwritten, false) => {
                     victims.push((id, is_unwritten));
                     bytes += entry.quota_bytes();
+                    spare_bytes += if entry.is_spare() { entry.quota_bytes() } else { 0 };
                 }
             }
         }
@@ -106,6 +112,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     pub fn shed_spares(&mut self, namespace: &Namespace, mut bytes: u64) {
         let claim = Claim::default();
         let mut cursor = claim.cursor();
+        cursor.takes_spares_first = true;
         while bytes > 0
             && let Some(id) =
                 self.next_victim(&mut cursor, &claim).filter(|id| self.table.get(*id).is_spare())

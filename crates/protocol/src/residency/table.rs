@@ -130,7 +130,8 @@ pub enum Origin {
 enum Queue {
     Spare,
     Replica,
-    /// These four are kept like only copies, but can be had again.
+    /// These five are kept like only copies, but can be had again. This is a spare that is read often.
+    Popular,
     PackableHead,
     Packable,
     BackedHead,
@@ -143,7 +144,8 @@ enum Queue {
     Pinned,
 }
 
-const BACKED: [Queue; 4] = [Queue::PackableHead, Queue::Packable, Queue::BackedHead, Queue::Backed];
+const BACKED: [Queue; 5] =
+    [Queue::Popular, Queue::PackableHead, Queue::Packable, Queue::BackedHead, Queue::Backed];
 
 /// Every entry.
 pub struct Table<P, T> {
@@ -196,6 +198,8 @@ impl TenantsBytes {
 pub(super) struct Cursor {
     passed: [Option<(u64, EntryId)>; QUEUES],
     skips_only_copies: bool,
+    /// Even popular spares come before all that this node answers for.
+    pub(super) takes_spares_first: bool,
 }
 
 impl<P: Payload, T> Table<P, T> {
@@ -469,6 +473,14 @@ impl<P: Payload, T> Table<P, T> {
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
         use Queue::{Backed, Named, Reused, Unread, Unwritten};
+        if cursor.takes_spares_first {
+            for queue in [Queue::Spare, Queue::Replica, Queue::Popular] {
+                if let Some(place) = self.oldest(queue, cursor) {
+                    cursor.passed[queue as usize] = Some(place);
+                    return Some(place.1);
+                }
+            }
+        }
         let is_scan = self.scanned_bytes > self.capacity_bytes / UNREAD_DIVISOR;
         let ranks: &[&[Queue]] = match (self.unread_go_first(0), is_scan) {
             _ if cursor.skips_only_copies => &[&[Backed]],
@@ -541,7 +553,7 @@ impl<P: Payload, T> Table<P, T> {
                 entry.filed = Some((queue, used));
                 self.queues[queue as usize].insert((used, id));
                 self.queued_bytes[queue as usize] += bytes;
-                self.tenants_spare_bytes.add(entry.tenant_if(queue <= Queue::Replica), entry.quota_bytes());
+                self.tenants_spare_bytes.add(entry.tenant_if(queue <= Queue::Popular), entry.quota_bytes());
                 self.tenants_pinned_bytes.add(entry.tenant_if(queue == Queue::Pinned), entry.quota_bytes());
             }
         }
@@ -554,7 +566,7 @@ impl<P: Payload, T> Table<P, T> {
         {
             self.queues[queue as usize].remove(&(used, id));
             self.queued_bytes[queue as usize] -= entry.bytes();
-            self.tenants_spare_bytes.subtract(entry.tenant_if(queue <= Queue::Replica), entry.quota_bytes());
+            self.tenants_spare_bytes.subtract(entry.tenant_if(queue <= Queue::Popular), entry.quota_bytes());
             self.tenants_pinned_bytes.subtract(entry.tenant_if(queue == Queue::Pinned), entry.quota_bytes());
         }
     }
@@ -624,8 +636,9 @@ impl<P: Payload, T> Entry<P, T> {
         self.references[Class::Primary as usize] > 0
     }
 
+    /// Whether another node answers for it, however popular it is here.
     pub(super) fn is_spare(&self) -> bool {
-        self.queue().is_some_and(|queue| queue <= Queue::Replica)
+        self.queue().is_some_and(|queue| queue <= Queue::Popular)
     }
 
     fn tenant_if(&self, counts: bool) -> Option<&str> {
@@ -661,7 +674,7 @@ impl<P: Payload, T> Entry<P, T> {
             Origin::Named if is(Class::Primary) => Queue::Named,
             Origin::Unread if is(Class::Primary) => Queue::Unread,
             Origin::Reused if is(Class::Primary) => Queue::Reused,
-            _ if self.uses >= POPULAR_READS => Queue::Backed,
+            _ if self.uses >= POPULAR_READS => Queue::Popular,
             _ if is(Class::Replica) => Queue::Replica,
             _ => Queue::Spare,
         })

@@ -406,3 +406,35 @@ fn standbys_that_have_outlived_their_home_are_no_spares_to_a_quota() {
         Ok(())
     });
 }
+
+#[test]
+fn reads_by_keys_on_other_hosts_cost_a_tenant_within_its_quota_nothing() {
+    story(async || {
+        let sim = Sim::start(Shape { memory_bytes: 32 << 20, ..Shape::in_memory(4) }).await;
+        let numbers = |prompt: u64| 4 * prompt..4 * prompt + 4;
+        let found = async |host: u64, prompt| {
+            let keys = Vec::from_iter(numbers(prompt).map(key));
+            anyhow::Ok(sim.cache(host as usize).for_tenant("acme")?.resolve(&keys).await?.len())
+        };
+        for prompt in 0..12 {
+            let blocks = Vec::from_iter(numbers(prompt).map(|it| block(it, LEN as usize)));
+            sim.cache(prompt as usize % 4).for_tenant("acme")?.put_after(None, blocks).await?;
+        }
+        limit(&sim, 0, 56).await?;
+        sim.rest(10).await;
+
+        for (host, prompt) in (0..48).map(|at| (at % 4, at / 4)) {
+            for _ in 0..4 {
+                assert_eq!(found(host, prompt).await?, 4);
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+
+        sim.rest(20).await;
+        assert!(held_blocks(&sim).await? <= 56);
+        for prompt in 0..12 {
+            assert_eq!(found(prompt % 4, prompt).await?, 4);
+        }
+        Ok(())
+    });
+}

@@ -90,6 +90,8 @@ pub struct Need<'a> {
     pub is_urgent: bool,
     /// It is urgent only while others than the owner of this hold it too.
     pub while_held: Option<Weak<()>>,
+    /// It brings what another node or the drives have, and nothing new.
+    pub is_copy: bool,
     /// The session that it extends, which is not evicted for it.
     pub session: Option<&'a SessionId>,
     /// When the caller stops waiting.
@@ -336,7 +338,7 @@ impl Memory {
 impl<'a> Need<'a> {
     /// That of an engine's call.
     pub fn of_call(session: Option<&'a SessionId>, deadline: Instant) -> Self {
-        Self { is_urgent: true, while_held: None, session, deadline: Some(deadline), since: None }
+        Self { is_urgent: true, session, deadline: Some(deadline), ..Self::default() }
     }
 }
 

@@ -67,13 +67,12 @@ impl Memory {
     pub async fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need<'_>) -> Result<Allowance> {
         let (mut scopes, mut allowance) = (self.scopes_of(namespace), Allowance(Vec::new()));
         // One that may refuse goes first, so that the other evicts nothing in vain.
-        if scopes.len() > 1 && !self.could_meet(&scopes[1], bytes, need.is_urgent, || self.claim(bytes, need))
-        {
+        if scopes.len() > 1 && !self.could_meet(&scopes[1], bytes, need, || self.claim(bytes, need)) {
             scopes.reverse();
         }
         for scope in &scopes {
             if bytes > 0
-                && self.excess(scope, bytes, need.is_urgent).is_some()
+                && self.excess(scope, bytes, need).is_some()
                 && let Some((excess, quota)) = Box::pin(self.make_room(scope, Some(bytes), need)).await
             {
                 self.note_refusal(scope, bytes, need);
@@ -117,18 +116,14 @@ impl Memory {
 
     /// Whether the quotas that cover `namespace` could allow `bytes` more without evicting an only copy.
     pub(super) fn could_allow(&self, namespace: &Namespace, bytes: u64) -> bool {
-        self.scopes_of(namespace).iter().all(|scope| self.could_meet(scope, bytes, false, Claim::default))
+        self.scopes_of(namespace)
+            .iter()
+            .all(|scope| self.could_meet(scope, bytes, &Need::default(), Claim::default))
     }
 
     /// Whether enough could be evicted now for the quota of `scope` to allow `bytes` more.
-    fn could_meet(
-        &self,
-        scope: &Namespace,
-        bytes: u64,
-        is_urgent: bool,
-        claim: impl FnOnce() -> Claim,
-    ) -> bool {
-        self.excess(scope, bytes, is_urgent).filter(|_| bytes > 0).is_none_or(|excess| {
+    fn could_meet(&self, scope: &Namespace, bytes: u64, need: &Need, claim: impl FnOnce() -> Claim) -> bool {
+        self.excess(scope, bytes, need).filter(|_| bytes > 0).is_none_or(|excess| {
             let claim = claim();
             self.residency.borrow_mut().sheddable_bytes(scope, excess.bytes, &claim) >= excess.bytes
         })
@@ -145,8 +140,7 @@ impl Memory {
         let waiting = self.quotas.borrow().get(namespace)?.waiting.clone();
         let (mut audited_bytes, mut turn, refuse_by) = (0, None, self.claim(0, need).refuse_by);
         loop {
-            let excess =
-                Excess { takes_part: more.is_none(), ..self.excess(namespace, bytes, need.is_urgent)? };
+            let excess = Excess { takes_part: more.is_none(), ..self.excess(namespace, bytes, need)? };
             let refusal = Some((excess.bytes, excess.quota_bytes));
             if bytes > excess.quota_bytes {
                 return refusal;
@@ -165,7 +159,7 @@ impl Memory {
             match outcome {
                 Shed::Done => audited_bytes = 0,
                 Shed::Refused => {
-                    return refusal.filter(|_| self.excess(namespace, bytes, need.is_urgent).is_some());
+                    return refusal.filter(|_| self.excess(namespace, bytes, need).is_some());
                 }
                 Shed::Waits(until) => {
                     let (pause, until) =
@@ -180,20 +174,21 @@ impl Memory {
     }
 
     /// By how much `namespace` would be over its quota with `bytes` more, if it would.
-    fn excess<'a>(&self, namespace: &'a Namespace, bytes: u64, is_urgent: bool) -> Option<Excess<'a>> {
+    fn excess<'a>(&self, namespace: &'a Namespace, bytes: u64, need: &Need) -> Option<Excess<'a>> {
         let quotas = self.quotas.borrow();
         let quota = quotas.get(namespace)?;
         // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
         let allowed = quota.allowed.load(SeqCst);
         let (total, mut quota_bytes) = (allowed + self.arena.bytes_in(namespace) + bytes, quota.bytes);
         if let Some(tenancy) = self.tenancies.borrow_mut().get_mut(namespace) {
-            quota_bytes = tenancy.with_loans(match (bytes, is_urgent) {
+            quota_bytes = tenancy.with_loans(match (bytes, need.is_urgent) {
                 (0, _) => quota.bytes,
+                (_, true) if need.is_copy => tenancy.share.copy_bytes,
                 (_, true) => tenancy.share.bytes,
                 (_, false) => tenancy.share.background_bytes,
             });
             let Tenancy { share, needs, .. } = tenancy;
-            match is_urgent {
+            match need.is_urgent {
                 // No share would help a call that is larger than the whole.
                 _ if !(1..=share.quota_bytes).contains(&bytes) => {}
                 true => needs.turns = needs.turns.max(total),
