@@ -1,15 +1,13 @@
-# Wandering turns exceed a tenants quota
+# Wandering turns keep a tenant above its quota
 
-**How it showed.** Turns on random hosts keep a tenant at up to three times its memory quota.
+**How it showed.** With turns on random hosts, a tenant stayed at up to three times its memory quota for as long as it was busy.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** The script's first lines have it. It probably came with the [new rule for quotas](standbys-evict-a-tenants-sessions.md); the earlier build was not run.
+**Cause.** Each turn left a spare behind, and those went only by the least excess of six answers. Their room left out the sessions that had just arrived, which were nearly all.
 
-**Fix.** None yet.
+**Fix.** The room for spares is what all sessions leave. An engine's call first evicts the node's spares beyond it.
 
-**Test.** `known_issues/wandering-turns-exceed-a-tenants-quota.py` is expected to fail.
+**Test.** `the_spares_that_wandering_turns_leave_behind_keep_to_the_quota` in `crates/simcluster/tests/stories/shares.rs`.
 
-**Cost.** None.
-
-**Wrong guesses.** None.
+**Cost.** Beside a move, a tenant near its quota can lose spares that would have fitted. A listing counts a session on its way twice, and the spare that a node's last turn has left, so it shows up to a third more under 25 such turns a second.

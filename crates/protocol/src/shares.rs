@@ -95,6 +95,8 @@ pub struct MemoryShare {
     pub background_bytes: u64,
     /// What it could grow to, without another node evicting more than spares.
     pub uncontested_bytes: u64,
+    /// The most that its spares may take without another node evicting any.
+    pub spare_bytes: u64,
     /// By how much its spares are beyond their room.
     pub spare_excess: u64,
     /// The tenant is over its quota even without spares.
@@ -150,6 +152,7 @@ impl MemoryShare {
             copy_bytes: bytes,
             background_bytes: bytes,
             uncontested_bytes: quota,
+            spare_bytes: quota,
             ..Self::default()
         }
     }
@@ -164,7 +167,9 @@ impl MemoryShare {
         // No node can give up what it has pinned. An excess that is there already goes in proportion, as any other.
         let most = without(all.pinned - own.pinned).max(by_holding(quota, own.primary, all.primary));
         let claim = claim.max(for_refused).max(primary.min(unheld)).min(most);
-        let for_spares = of_memory(without(all.primary.held), own.spare, all.spare, peaks.spares, nodes);
+        // A session that has just arrived may count twice here, which costs only spares.
+        let left = without(all.primary_bytes);
+        let for_spares = of_memory(left, own.spare, all.spare, peaks.spares, nodes);
         let (primary, spares) = (primary.min(claim), own.spare.held as u64);
         let bytes = claim.max(primary + for_spares.max(spares)).min(quota);
         Self {
@@ -173,6 +178,7 @@ impl MemoryShare {
             copy_bytes: bytes.max(unheld),
             background_bytes: (primary + for_spares).min(quota),
             uncontested_bytes: claim.max(unheld),
+            spare_bytes: for_spares.max(without(all.primary_bytes + all.spare.held - own.spare.held)),
             spare_excess: spares.saturating_sub(for_spares),
             is_exceeded: all.primary_bytes > quota.into(),
         }

@@ -438,3 +438,31 @@ fn reads_by_keys_on_other_hosts_cost_a_tenant_within_its_quota_nothing() {
         Ok(())
     });
 }
+
+#[test]
+fn the_spares_that_wandering_turns_leave_behind_keep_to_the_quota() {
+    story(async || {
+        let sim = Sim::start(Shape { memory_bytes: 32 << 20, ..Shape::in_memory(4) }).await;
+        limit(&sim, 0, 64).await?;
+        let mut totals = Vec::new();
+
+        for turn in 0..600u64 {
+            let lot = turn.wrapping_mul(turn + 7).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+            let (number, acme) = (lot % 12, sim.cache((lot / 12 % 4) as usize).for_tenant("acme")?);
+            let session = acme.turn(&number.to_string()).await?;
+            let keys = Vec::from_iter((4 * number..4 * number + 4).map(key));
+            if let Ok(found @ ..4) = session.resolve(&keys[..]).await.map(|it| it.len() as u64) {
+                let blocks = Vec::from_iter((found..4).map(|it| block(4 * number + it, LEN as usize)));
+                _ = session.append(found as _, blocks).await;
+            }
+            tokio::time::sleep(Duration::from_millis(40)).await;
+            if turn >= 300 && turn % 10 == 0 {
+                totals.push(held_blocks(&sim).await?);
+            }
+        }
+
+        totals.sort();
+        assert!(totals[totals.len() / 2] <= 64 * 3 / 2, "{totals:?}");
+        Ok(())
+    });
+}

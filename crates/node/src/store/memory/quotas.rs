@@ -71,6 +71,9 @@ impl Memory {
             scopes.reverse();
         }
         for scope in &scopes {
+            if need.is_urgent && bytes > 0 {
+                self.trim_spares(scope);
+            }
             if bytes > 0
                 && self.excess(scope, bytes, need).is_some()
                 && let Some((excess, quota)) = Box::pin(self.make_room(scope, Some(bytes), need)).await

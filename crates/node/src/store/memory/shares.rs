@@ -68,6 +68,18 @@ impl Memory {
         self.residency.borrow_mut().shed_spares(root, bytes);
     }
 
+    /// Evicts those that are beyond their room, so that a tenant whose turns keep leaving spares behind does not grow.
+    ///
+    /// A session that is being moved here is a spare until it has arrived.
+    pub(super) fn trim_spares(&self, root: &Namespace) {
+        let room = self.tenancies.borrow().get(root).map(|tenancy| {
+            let arriving = tenancy.loans.values().filter(|it| Rc::strong_count(&it.loan.0) > 1);
+            tenancy.share.spare_bytes + arriving.map(|it| it.bytes).sum::<u64>()
+        });
+        room.into_iter()
+            .for_each(|room| self.shed_spares(root, self.spare_bytes_of(root).saturating_sub(room)));
+    }
+
     /// Makes room for `bytes` of a session that is being moved here.
     pub(crate) fn lend(&self, session: &SessionId, bytes: u64) -> Option<Loan> {
         let mut tenancies = self.tenancies.borrow_mut();
