@@ -24,6 +24,8 @@ pub(super) const ARRIVAL_POLL: Duration = Duration::from_millis(200);
 /// A failed write is repeated after this, and then ever later.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = FIRST_PAUSE.saturating_mul(4);
+/// A write is part of a use of its session here that was no longer ago. The shard has heard of an earlier one.
+const RECENT: Duration = Duration::from_secs(60);
 
 impl Sessions {
     /// A write for `session` may have failed. What the drives lack is offered again for as long as it is in memory.
@@ -96,7 +98,8 @@ impl Sessions {
             }
             copy.chunks().iter().any(|held| !is_in_memory(held) && store.is_fetching(held.chunk.id))
         });
-        store.disks().backfill(session, unconfirmed);
+        let is_used = |copy: &SessionCopy<Cached>| copy.usage(self.now()).is_some_and(|it| it.ago < RECENT);
+        store.disks().backfill(session, unconfirmed, self.holdings.with_copy(session, is_used) == Some(true));
         is_fetching == Some(true)
     }
 }

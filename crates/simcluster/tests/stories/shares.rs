@@ -466,3 +466,18 @@ fn the_spares_that_wandering_turns_leave_behind_keep_to_the_quota() {
         Ok(())
     });
 }
+
+#[test]
+fn idle_sessions_that_have_moved_push_no_newer_ones_off_the_drives() {
+    story(async || {
+        let shape = Shape { memory_bytes: 8 << 20, disk_bytes: 32 << 20, ..Shape::with_drives(3) };
+        let sim = Sim::start(shape).await;
+        sim.client(0).set_tenant_quotas("acme", None, Some(90 * LEN)).await?;
+
+        store(&sim, |_| 0, 0..100).await?;
+
+        sim.rest(20).await;
+        assert_eq!(on_drives(&sim, 76..100).await?, 24);
+        Ok(())
+    });
+}

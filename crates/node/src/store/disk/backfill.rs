@@ -44,6 +44,8 @@ struct Unconfirmed {
     looked: Option<Instant>,
     /// It has been in this node's queue, so no other node is about to write it.
     was_queued: bool,
+    /// Otherwise its session has only been moved here, and keeps its place in the drives' order of eviction.
+    is_use: bool,
 }
 
 impl Backfill {
@@ -60,7 +62,7 @@ impl Backfill {
     }
 
     /// `chunks` have stripes, and their references are all of `session`.
-    pub(super) fn push(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
+    pub(super) fn push(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>, is_use: bool) {
         if chunks.is_empty() {
             return;
         }
@@ -72,6 +74,7 @@ impl Backfill {
             since,
             looked: None,
             was_queued: self.writer.is_queued(chunk.id),
+            is_use,
         });
         self.unconfirmed.borrow_mut().entry(session.clone()).or_default().extend(chunks);
         self.has_more.notify_one();
@@ -117,10 +120,10 @@ impl Backfill {
     }
 
     async fn look_for(&self, session: SessionId, due: Due) {
-        let (chunks, claim) =
-            (Vec::from_iter(due.values().map(|(chunk, _)| *chunk)), RecordKey::of(&session));
-        let found =
-            self.locator.find(&chunks, Goal::Whole, Scope::Claiming(Claim::of(claim))).await.locations;
+        let chunks = Vec::from_iter(due.values().map(|(chunk, _)| *chunk));
+        let is_use = self.unconfirmed.borrow().get(&session).into_iter().flatten().any(|it| it.is_use);
+        let claim = Claim { idle: (!is_use).then_some(Claim::NO_USE), ..Claim::of(RecordKey::of(&session)) };
+        let found = self.locator.find(&chunks, Goal::Whole, Scope::Claiming(claim)).await.locations;
         let found = BTreeMap::from_iter(due.into_iter().zip(found).map(|((key, it), at)| (key, (it.1, at))));
         let mut unconfirmed = self.unconfirmed.borrow_mut();
         let left = unconfirmed.get_mut(&session).expect("it is removed only between the looks");
@@ -133,13 +136,13 @@ impl Backfill {
         }));
         drop(unconfirmed);
         // These may be the last references to the bytes, and so must last until the writer has its own.
-        self.write(&lacking);
+        self.write(&lacking, claim);
     }
 
-    fn write(&self, lacking: &[Unconfirmed]) {
+    fn write(&self, lacking: &[Unconfirmed], claim: Claim) {
         let bytes = lacking.iter().map(|it| u64::from(it.chunk.bytes)).sum();
         if bytes > 0 && self.writer.admit(bytes, lacking[0].chunk.stripe) {
-            self.writer.push(lacking.iter().map(|it| (it.chunk, it.reference.clone())).collect());
+            self.writer.push_as(lacking.iter().map(|it| (it.chunk, it.reference.clone())).collect(), claim);
         } else {
             lacking.iter().for_each(|it| self.memory.set_on_disk(it.chunk.id, false));
         }

@@ -292,12 +292,13 @@ impl Disks {
 
     /// As of `stamp`, `session` lists `chunks` from position `at` on. They were appended earlier, perhaps to another session.
     pub(crate) fn inherited(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
-        self.backfill.push(session, striped(session, stamp, at, chunks));
+        self.backfill.push(session, striped(session, stamp, at, chunks), true);
     }
 
     /// Writes `chunks` of `session`, which are in memory, unless the drives have them or somebody else writes them soon.
-    pub(crate) fn backfill(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
-        self.backfill.push(session, self.states.keep_from(chunks));
+    pub(crate) fn backfill(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>, is_use: bool) {
+        // No turn is about to replace the state of a session that is not in use.
+        self.backfill.push(session, if is_use { self.states.keep_from(chunks) } else { chunks }, is_use);
     }
 
     /// The copy of `session` has changed, or has gone. It `lists` some chunks as the state at its end.

@@ -71,7 +71,7 @@ struct Unwritten {
     order: Option<Rc<Order>>,
 }
 
-/// Somebody waits for this write.
+/// A write with a claim of its own, for which somebody may wait.
 struct Order {
     /// In place of that of an append.
     claim: Claim,
@@ -215,6 +215,11 @@ impl Writer {
     /// `chunks` have stripes, and their references are all of one session.
     pub(super) fn push(&self, chunks: Vec<(ChunkRef, Reference)>) {
         self.push_for(chunks, None);
+    }
+
+    /// The same, with `claim` in place of that of an append.
+    pub(super) fn push_as(&self, chunks: Vec<(ChunkRef, Reference)>, claim: Claim) {
+        self.push_for(chunks, Some(Rc::new(Order { claim, is_whole: false.into() })));
     }
 
     /// Writes `chunk` for `claim`, and [hurries](Self::hurry) it. Returns whether every holder of its group has taken both.

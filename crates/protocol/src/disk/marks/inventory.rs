@@ -697,6 +697,9 @@ impl Witness {
 }
 
 impl Claim {
+    /// As [`Self::idle`], it leaves it to the record's mark to say when the chunks were last used.
+    pub const NO_USE: Duration = Duration::from_secs(u32::MAX as u64);
+
     /// That of a use of an unpinned record.
     pub fn of(record: RecordKey) -> Self {
         Self { record, replaces: None, is_pinned: false, idle: None }

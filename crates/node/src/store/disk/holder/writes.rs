@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use tensorkeel_disk::{Drives, Record};
-use tensorkeel_protocol::disk::{Age, RoundPace};
+use tensorkeel_protocol::disk::{Age, Claim, RoundPace};
 use tensorkeel_transport::Urgency;
 
 use super::room::HEADROOM;
@@ -88,7 +88,7 @@ impl Holder {
         state.quotas.end_write(growth, written.is_ok());
         if written.is_ok() && !absent.is_empty() {
             let bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
-            if puts.iter().any(|put| put.claim.idle.is_some()) {
+            if puts.iter().any(|put| put.claim.idle.is_some_and(|it| it != Claim::NO_USE)) {
                 state.last_repair = self.clock.now();
             } else if let Some(budget) = &mut state.budget {
                 budget.charge(self.clock.now(), bytes);
