@@ -1,12 +1,12 @@
-"""Under a tenant's retention, blocks are deleted although a put of them was acknowledged a moment before.
+"""Under a tenant's retention, a prompt is deleted although a put of it was acknowledged a moment before.
 
-The retention is 5 s, and an engine puts the same four keys five times a second, as one does that has them in
-its own cache and so never resolves them. Every five or six seconds they are deleted all the same: a put then
-wins with a new version. Had the puts stopped just before, the blocks would have gone at once instead of 5 s
-later.
+The retention is 5 s. An engine puts a conversation of eight keys, and then its first four five times a
+second, as one does that has them in its own cache and so never resolves them. They are deleted with the
+rest all the same: a put then wins with a new version.
 
-Likely cause: `Prefixes::winners_here` in crates/node/src/prefixes/put.rs answers from the resident chunk, and
-calls neither `note_put` nor `note_hit`. So the chain's idle time goes on.
+Cause: a retention goes by whole chains, so `Sessions::note_put_again` in crates/node/src/sessions/usage.rs
+counts a repeated put only if it reaches its chain's end, at that chain's home. It would otherwise keep the
+rest too, as in `shared-prompt-defeats-retention`.
 
 --control resolves the keys after each put.
 """
@@ -25,7 +25,9 @@ def main():
     with tk.LocalCluster(3, "64MiB", metadata_members=1) as cluster:
         cache = cluster.connect(0).cache(NAMESPACE, tenant="acme")
         output_of(cluster, "tenants", "retain", "acme", "5s")
-        prompt, end, last, gaps = keys("prompt", 4), time.monotonic() + 20, None, []
+        conversation = keys("prompt", 8)
+        cache.put(conversation, [b"first"] * 8)
+        prompt, end, last, gaps = conversation[:4], time.monotonic() + 20, None, []
         while (began := time.monotonic()) < end:
             versions = cache.put(prompt, [str(began).encode()] * 4)
             if last and versions != last[1] and (gap := time.monotonic() - last[0]) < 2.5:

@@ -184,6 +184,9 @@ impl Prefixes {
                 return Ok(Some(Vec::new()));
             }
         }
+        if namespace.tenant().is_some() && (first + count) as usize == chunk.len() {
+            self.sessions.note_put_again(chunk.id());
+        }
         Ok(Some((first..first + count).map(|block| chunk.version(block as usize)).collect()))
     }
 

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -172,13 +173,32 @@ impl Sessions {
         InUse::new(&self.holdings, session)
     }
 
-    /// An engine has found or put `chunk` by its key. That is a use of its chain, whichever session has used it since.
+    /// An engine has found `chunk` by its key. That is a use of its chain, whichever session has used it since.
     pub(crate) fn note_hit(&self, chunk: ChunkId) {
-        let memory = self.holdings.store.memory();
-        let last = memory.last_user(chunk).filter(|it| it.as_chain().is_some());
-        for chain in last.into_iter().chain(memory.first_chain(chunk)) {
-            self.note_use(&chain);
+        self.chains_of(chunk).for_each(|chain| self.note_use(&chain));
+    }
+
+    /// An engine has put the last block of `chunk` again. That is a use only of a chain that ends there.
+    ///
+    /// The rest of a longer one may be a finished conversation. Only a chain's home knows its end.
+    pub(crate) fn note_put_again(&self, chunk: ChunkId) {
+        let ends_there = |copy: &SessionCopy<Cached>| {
+            copy.role() == Role::Home && copy.chunks().last().is_some_and(|held| held.chunk.id == chunk)
+        };
+        for chain in self.chains_of(chunk) {
+            if self.holdings.with_copy(&chain, ends_there) == Some(true) {
+                self.note_use(&chain);
+            }
         }
+    }
+
+    fn chains_of(&self, chunk: ChunkId) -> impl Iterator<Item = Arc<SessionId>> {
+        let memory = self.holdings.store.memory();
+        memory
+            .last_user(chunk)
+            .filter(|it| it.as_chain().is_some())
+            .into_iter()
+            .chain(memory.first_chain(chunk))
     }
 
     /// Counts towards the lifetime of `session`, if there is a copy here.

@@ -481,3 +481,20 @@ fn idle_sessions_that_have_moved_push_no_newer_ones_off_the_drives() {
         Ok(())
     });
 }
+
+#[test]
+fn a_put_of_keys_that_are_here_is_a_use_for_their_tenants_retention() {
+    story(async || {
+        let sim = start(3).await;
+        let acme = sim.cache(0).for_tenant("acme")?;
+        sim.client(0).set_tenant_retention("acme", Some(Duration::from_secs(5))).await?;
+        let put = async |len| acme.put_after(None, Vec::from_iter((0..4).map(|it| block(it, len)))).await;
+        let first = put(100).await?;
+
+        for len in 101..130 {
+            sim.rest(1).await;
+            assert_eq!(put(len).await?, first);
+        }
+        Ok(())
+    });
+}
