@@ -6,8 +6,8 @@
 
 **Cause.** Each turn left a spare behind, and those went only by the least excess of six answers. Their room left out the sessions that had just arrived, which were nearly all.
 
-**Fix.** The room for spares is what all sessions leave. An engine's call first evicts the node's spares beyond it.
+**Fix.** In part. The room for spares is what all sessions leave. An engine's call first evicts the node's spares beyond it. Under 25 such turns a second about a third too much is left, which `known_issues/wandering-turns-exceed-a-tenants-quota.py` shows.
 
 **Test.** `the_spares_that_wandering_turns_leave_behind_keep_to_the_quota` in `crates/simcluster/tests/stories/shares.rs`.
 
-**Cost.** Beside a move, a tenant near its quota can lose spares that would have fitted. A listing counts a session on its way twice, and the spare that a node's last turn has left, so it shows up to a third more under 25 such turns a second.
+**Cost.** Beside a move, a tenant near its quota can lose spares that would have fitted.
