@@ -777,6 +777,30 @@ fn what_a_turn_has_put_is_stale_only_while_its_sessions_shard_or_its_chains_is_d
     find(elsewhere).within(AMPLE).breaks(&[RightBytes]);
 }
 
+#[test]
+fn a_plain_hit_is_stale_only_on_a_host_that_may_hear_no_other() {
+    use FaultKind::*;
+    let story = || Story::default().put(None, 7, 3).shard(1, [0, 1, 2]).shard(2, [1, 2, 3]).later(5000);
+    let find = |host, story: Story| story.call(host, Op::Find { keys: vec![7] }, stale(&[3])).within(AMPLE);
+
+    find(0, story()).breaks(&[RightBytes]);
+    for kind in [Partition, OneWayPartition, Isolate] {
+        find(0, story().fault(kind, &[0]).later(1490)).breaks(&[]);
+        find(0, story().fault(kind, &[0]).later(1510)).breaks(&[RightBytes]);
+        find(0, story().fault(kind, &[3])).breaks(&[RightBytes]);
+    }
+    find(0, story().fault(Partition, &[1, 2, 3])).breaks(&[]);
+    find(0, story().fault(Partition, &[0, 1])).breaks(&[RightBytes]);
+    find(0, story().fault(Partition, &[0, 1]).fault(Kill, &[1])).breaks(&[]);
+    find(0, story().fault(Partition, &[0, 1]).token(0, 2, [2, 3, 4])).breaks(&[]);
+    find(2, story().fault(Partition, &[2, 3])).breaks(&[]);
+    for kind in [DeadLinks, FlappingLinks] {
+        find(0, story().fault(kind, &[0, 1, 2, 3])).breaks(&[]);
+        find(0, story().fault(kind, &[0, 1, 2])).breaks(&[RightBytes]);
+        find(2, story().fault(kind, &[0, 1, 3])).breaks(&[RightBytes]);
+    }
+}
+
 /// Each excuse that the shard of `slot` gives `call`, and a record just outside it.
 fn needs_a_shard_down(story: Story, slot: u32, call: impl Fn(Story) -> Story, promise: Promise) {
     use FaultKind::*;

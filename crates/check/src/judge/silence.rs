@@ -1,8 +1,10 @@
 //! Whether a shard that a call needed may have been down. Nothing else excuses a fallback, an unknown key or a stale hit.
 
+use std::ops::RangeInclusive;
+
 use foldhash::{HashMap, HashSet};
 
-use crate::record::{Call, Fault, FaultKind, Host, Micros, Op, Record, SessionNo, slot_of_key};
+use crate::record::{Call, Fault, FaultKind, Host, Issue, Micros, Op, Record, SessionNo, slot_of_key};
 
 /// The second for which a shard must have been silent, less what a heartbeat may have been overdue already.
 const SILENCE: Micros = 850_000;
@@ -73,16 +75,34 @@ pub(super) fn may_be_down(record: &Record, call: &Call, slot: u32) -> bool {
 
 /// Whether faults may have kept every other host that keeps shards from the caller's.
 pub(super) fn may_be_cut_off(record: &Record, call: &Call) -> bool {
-    // Cut links leave a way around, and so can hide everybody only from a host at one of their ends.
-    let spares_caller = |fault: &Fault| {
-        matches!(fault.kind, FaultKind::CutPair | FaultKind::DeadLinks) && !fault.targets.contains(&call.host)
-    };
-    let faults = Vec::from_iter(record.faults.iter().filter(|it| is_recent(it, call) && !spares_caller(it)));
+    let faults = Vec::from_iter(record.faults.iter().filter(|fault| is_recent(fault, call)));
     let issued = record.tokens.iter().filter(|issue| issue.seen <= call.end);
     let latest = HashMap::from_iter(issued.map(|issue| (*issue.slots.start(), issue)));
     let keepers = latest.values().flat_map(|issue| &issue.group).map(|(host, _)| *host);
     let mut others = keepers.filter(|host| *host != call.host).peekable();
-    others.peek().is_some() && others.all(|host| faults.iter().any(|it| may_hide(it, host, call.host)))
+    let may_part = |fault: &Fault, host| {
+        use FaultKind::*;
+        let is_target = |host| fault.targets.contains(&host);
+        let divides = match fault.kind {
+            Partition | OneWayPartition => is_target(host) != is_target(call.host),
+            // These leave a way around, and so can hide everybody only from a host at one of their ends.
+            CutPair | DeadLinks | FlappingLinks if !is_target(call.host) => return false,
+            CutPair | DeadLinks | FlappingLinks => is_target(host),
+            _ => return may_hide(fault, host, call.host),
+        };
+        // A node without a shard listens only for the few owners that it probes, which may all be on the other side.
+        divides || !owns_throughout(record, call.host, fault.start..=call.end + RECOVERY)
+    };
+    others.peek().is_some() && others.all(|host| faults.iter().any(|it| may_part(it, host)))
+}
+
+/// Whether `host` had some shard for all of that time.
+fn owns_throughout(record: &Record, host: Host, time: RangeInclusive<Micros>) -> bool {
+    let is_owner = |issue: &Issue| issue.group.first().is_some_and(|(owner, _)| *owner == host);
+    record.tokens.iter().filter(|issue| issue.seen < *time.start() && is_owner(issue)).any(|owned| {
+        let is_later = |it: &&Issue| (owned.seen..=*time.end()).contains(&it.seen);
+        record.tokens.iter().filter(|it| is_later(it) && it.slots.contains(owned.slots.start())).all(is_owner)
+    })
 }
 
 /// Whether `call` may have felt `fault`.
