@@ -129,12 +129,14 @@ fn calls_that_can_end_together_let_others_run_in_between_and_keep_their_order() 
     let long = SessionId { name: Name::new("long").unwrap(), ..session() };
     let home = |id| call(id, NEVER, Request::Session(SessionRequest::Home(long.clone())));
     engine.write(&Vec::from_iter((1..=CALLS).flat_map(home)));
-    engine.call(status()).unwrap();
+    // Calls that still queue for their first step would be woken before the others.
+    let later = SessionId { name: Name::new("later").unwrap(), ..session() };
+    engine.call(Request::Session(SessionRequest::Home(later))).unwrap();
 
     let ended = other.call(Request::Session(SessionRequest::Free(long, None)));
 
     assert!(matches!(ended, Ok(Response::Count(..500))), "{ended:?}");
-    assert!((1..=CALLS).all(|id| engine.answer().unwrap().id == id));
+    assert_eq!(Vec::from_iter((0..CALLS).map(|_| engine.answer().unwrap().id)), Vec::from_iter(1..=CALLS));
 }
 
 #[test]

@@ -118,7 +118,11 @@ impl Service for List {
                 thread::sleep(Duration::from_millis(1));
                 self.listings.update(|count| count + 1);
             }
-            // It answers how many of those have ended when it next gets a turn.
+            // A call that needs a task, and so ends only after the earlier ones have had their first step.
+            Request::Session(SessionRequest::Home(session)) if session.name.as_str() == "later" => {
+                yield_now().await
+            }
+            // It answers how many of the long ones have ended when it next gets a turn.
             Request::Session(SessionRequest::Free(session, _)) if session.name.as_str() == "long" => {
                 self.freed.notify_waiters();
                 yield_now().await;
