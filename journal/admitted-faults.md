@@ -5,10 +5,10 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 29 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 59 |
-| no bug | It did not happen in a real try, or breaks no promise | 52 |
-| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 52 |
+| fixed | The commit with that subject has the fix and its test | 34 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 61 |
+| no bug | It did not happen in a real try, or breaks no promise | 66 |
+| not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 31 |
 
 ## From the journal of bugs
 
@@ -28,7 +28,7 @@ Each is described as it was then, and some rows overlap.
 | nearly-full-restart-misses | With memory four fifths full, a drain or a rolling restart evicts only copies, and each loss keeps the host evicting without a wait for 10 s more | open | `nearly-full-restart-misses` |
 | two-losses-miss-despite-parity | When two hosts are wiped at once, blocks are missed although the drives have enough parity | open | [Its probable cause is fixed](bugs/two-wipes-leave-chunks-unrepaired.md). `losses` was not run again |
 | bad-sector-counts-as-present | A fragment on a bad sector, or on a failed drive that nobody uses, still counts as present, and nothing scrubs the cache's drives, so one host's death can then lose the chunk | fixed | "Make a fragment again that cannot be read from a working drive" |
-| drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | not yet tried | For a session that was never opened, one try left nothing 5 s after the drop. An `Unconfirmed` free is not tried |
+| drop-leaves-unlisted-sessions-puts | A drop succeeds without removing what was put in another namespace, such as prompts' tokens, for a session that was never opened or whose free was `Unconfirmed`; by reading, the owner's sweep now removes that within minutes | no bug | It did not happen. For a session that was never opened, one try left nothing 5 s after the drop. After 115 `Unconfirmed` frees in three tries, no host served a block, and all had left memory 0.2 s after the drop |
 | cut-blocks-stay-without-room | Blocks that a truncate has cut off inside a chunk stay on the drives for as long as there is no room to copy the rest, or the holders take no writes | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-erased-while-shard-down | A new fork loses its inherited blocks on the drives if its parent is freed and its own shard stays down for over 30 s | open | `new-fork-erased-while-shard-down` |
 | snapshots-freed-in-crowded-shard | Unpinned forks that have appended nothing are freed, with all their blocks present, once they make their shard over three quarters full and eviction has ended a later session | fixed | "Keep a fork that has appended nothing, however crowded its shard is" |
@@ -39,12 +39,12 @@ Each is described as it was then, and some rows overlap.
 | spare-only-chunk-is-never-written | If a home dies before writing a chunk and only a spare copy has it, nobody writes it until the session is opened, so a later clean stop of the cluster misses it | no bug | By reading: an append is acknowledged before it is on disk. The semantics of 0.1.0 except this very case from a clean stop ("its host was killed first and no later home had it in memory"), and today's whatever would not have been on disk anyway |
 | refused-call-still-evicts | The forecast of holes covers only a call's largest blocks, so a load of weights or a call with smaller blocks among scattered views may evict idle sessions and still get `Full` (by reading) | open | `refused-call-still-evicts`. A load of weights is not tried |
 | snug-memory-misses-when-starved | Short of processor time, nearly full hosts evict sessions that could have moved | open | `snug-memory-misses-when-starved` |
-| repair-without-etcd-doubles-fragments | While etcd is down, nodes that see two losses in different orders may give one stand-in two fragments of a chunk, so the chunk outlasts fewer losses than its parity suggests | not yet tried |  |
+| repair-without-etcd-doubles-fragments | While etcd is down, nodes that see two losses in different orders may give one stand-in two fragments of a chunk, so the chunk outlasts fewer losses than its parity suggests | open | `repair-without-etcd-doubles-fragments`. Of eleven tries, six left chunks without a fragment, and one of those gave a host two |
 | repair-evicts-idle-sessions | If no host has room, or room within the quota, a repair evicts the idlest sessions from the drives | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
 | small-drives-evict-beside-room | With no more hosts than fragments, or a few large hosts among many small ones, the small drives evict while others have room | open | `small-drives-evict-beside-room` |
 | crash-forgets-order-of-reads | A node that crashes or drops its copy before its round of 30 s reports none of its reads, so full drives may evict a prompt that is in use before idle sessions | open | `crash-forgets-order-of-reads` |
 | put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | open | `put-for-reused-name-is-freed` |
-| repair-may-miss-a-chunk | A chunk once stayed unrepaired after a host was lost during a partition; that code is gone, but the cause was never traced | not yet tried |  |
+| repair-may-miss-a-chunk | A chunk once stayed unrepaired after a host was lost during a partition; that code is gone, but the cause was never traced | no bug | It did not happen in two tries on six hosts, of which one was lost during a partition. All 120 sessions got their parity back, and were read from the drives |
 | stalled-publisher-delays-repair | A stalled publisher keeps its claim on disk space for up to 120 s, and repairs that fit nowhere keep taking turns, so a version stays on one copy for one or more `repair_after` (29 s instead of 2) and other publishes get `Full` | not yet tried |  |
 | healthy-shard-waits-for-etcd | If etcd fails between the seal and the swap of a handover, that shard answers nothing until etcd is back | open | `healthy-shard-waits-for-etcd` |
 | one-death-beside-a-drained-host | If one of three hosts is drained and another dies, no session is served until an operator acts | open | `one-death-beside-a-drained-host` |
@@ -56,7 +56,7 @@ Each is described as it was then, and some rows overlap.
 | split-blocks-control-thread | A split still passes over all of a shard's sessions at once, the kind of pass that with a million sessions outlasted the node's leases and cost it its other shards | not yet tried |  |
 | rot-makes-append-full | If memory rots in a session that takes over half of it, storing that session again keeps getting `Full`; the cause is untraced | fixed | [The entry](bugs/rot-makes-append-full.md) |
 | frozen-publisher-blocks-repeat | A publisher that freezes keeps its placement group's lock for 120 s, during which a repeat of that publish fails as `Unavailable` | fixed | `a_repeat_passes_a_frozen_publisher_which_then_ends_well_too` |
-| hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried |  |
+| hung-drive-takes-all-threads | For the first 5 s after a cache drive hangs, a busy node can run out of serving threads and serve its peers nothing, even from memory | not yet tried | With 900 reads at once from seven peers, a node with a hung drive had 37 threads, and served from memory. Enough peers to take all 256 are not tried |
 | two-hosts-both-unready | On two hosts, if etcd fails just after one has restarted, neither is ready until etcd is back, although both serve | fixed | [journal](bugs/two-hosts-both-unready.md) |
 | multiconnector-drops-handshake | `MultiConnector` passes on only its first child's handshake, so ours and NIXL's cannot both be its children (by reading), and a decoder of another namespace then waits out `timeout` for each request | fixed | [Journal](bugs/vllm-dies-beside-nixl.md) |
 | abort-fix-untried-with-ranks | The fix for a client that hangs up during LMCache's load, which ended vLLM, was never run with several ranks or with vLLM's own copy of that connector, so the crash may remain there (suspected) | no bug | It did not happen with two ranks, in 99 aborts at random times and 629 right answers. vLLM's own copy of that connector is not ours, and was not tried |
@@ -66,15 +66,15 @@ Each is described as it was then, and some rows overlap.
 | dead-nodes-arena-stays | After a node restarts, its whole old arena stays allocated while any engine is stopped or has no `/proc`, which doubles the host's memory | open | `dead-nodes-arena-stays` |
 | reloaded-tensor-pins-model | A tensor that an engine keeps from a reload of weights pins that whole model in the node's memory until it is dropped | no bug | By reading: a kept tensor is a view, and a view is promised to keep its pin until it is released. No page promises that a reload copies what the model keeps |
 | late-open-recreates-freed-session | The open of a turn that fell back can land after the session's free, and makes an empty session that stays until eviction overtakes it, so for ever in a cluster that never evicts | fixed | "Keep a turn's late open from bringing a freed session back" |
-| lost-sessions-stay-listed | Records of which nothing is left stay in the directory while any of their holders is away, and until their age has doubled if the owner fails just after a hint | not yet tried |  |
+| lost-sessions-stay-listed | Records of which nothing is left stay in the directory while any of their holders is away, and until their age has doubled if the owner fails just after a hint | no bug | By reading: 0.1.0's docs/semantics.md and today's say when a session may be freed, and wait for a silent holder. Neither promises how soon, and such a record gives only misses |
 | shared-shard-stored-twice | Shared weight files that an earlier release doubled stay doubled, and under a limit that `statvfs` does not show each try of a repair writes its part again | not yet tried |  |
 | soak-with-disks-grows | No soak with disks has passed: etcd gains keys up to a bound, and on 64 hosts memory and descriptors grew for reasons that were not traced | open | `soak-with-disks-grows` |
 | slow-drive-is-missed | Blocks that are only on a slow drive are missed if the read takes over 10 s, whatever the caller's timeout | open | `slow-drive-is-missed` |
 | sigterm-misses-by-keys | Short of processor time, a search by keys during a SIGTERM misses blocks that exist; two likely causes are fixed, and neither is proved | open | `snug-drives-miss-after-a-drain` |
 | deposed-host-gets-no-relay | If packets between a host and most others are dropped, it loses its shards, and readers then give up on it before a relay is sought (7 of 30 reads missed) although a third host reaches both | open | `deposed-host-gets-no-relay` |
 | overlapped-put-missed-for-a-second | The later keys of an acknowledged put are missed for up to a second if another put or a session overlaps it just after its miss | fixed | "Have puts and turns notice what other chains and sessions hold" |
-| resolve-loses-moving-session | A resolve misses a session that moves more than three times during it, and by keys after one move if many hosts are indexed at that key | not yet tried |  |
-| slow-handover-makes-turns-fall-back | One call to etcd that takes most of a second during a planned handover makes turns fall back; three simulated runs with that verdict were not traced | not yet tried |  |
+| resolve-loses-moving-session | A resolve misses a session that moves more than three times during it, and by keys after one move if many hosts are indexed at that key | no bug | It did not happen in 399 reads by name and by keys during 1,072 moves, nor in ten that each waited through hundreds. A key with many hosts was not tried |
+| slow-handover-makes-turns-fall-back | One call to etcd that takes most of a second during a planned handover makes turns fall back; three simulated runs with that verdict were not traced | open | `healthy-shard-waits-for-etcd` has the same cause. With etcd paused for 1.5 s during a drain, turns fell back in 5 tries of 12 |
 | two-host-stop-outruns-copies | On two hosts, a SIGTERM before the other is ready waits only 20 s for the copies that it owes, and the rest is missed while it is away | no bug | By reading: 0.1.0's docs/policies.md gives the 20 s. Then and today, a stop without a miss is promised only if the others answer and the handover takes under 25 s |
 | turn-misses-other-sessions | A turn whose session has some of its keys misses up to a fifth of its prompt although another session has those blocks | open | `turn-misses-a-slow-hosts-session` |
 | forks-of-cut-parent-miss-a-chunk | If a parent is freed or truncated and its forks are on over four hosts, a search that ends within what they inherited can miss up to 63 blocks | open | `forks-of-cut-parent-miss-a-chunk` |
@@ -82,7 +82,7 @@ Each is described as it was then, and some rows overlap.
 | search-short-for-five-seconds | Where a session's first keys were also put, `prefix_len` and `resolve` may be short for five seconds after a lookup in vain | no bug | By reading: the semantics give these five seconds, in 0.1.0 and today. The result is a miss |
 | overload-by-keys-misses-untraced | At twice the load by keys, 18% of the blocks were missed with no turn shed, and the cause was not traced | not yet tried |  |
 | waiting-resolves-test-failed-once | The test that resolves by keys wait for each other and miss nothing failed once, for a cause that is unknown (suspected) | not yet tried |  |
-| refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | not yet tried |  |
+| refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | open | `refused-put-starves-others` |
 | one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
 | backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | fixed | [journal](bugs/backup-false-alarm-without-locks.md) |
@@ -98,24 +98,24 @@ Each is described as it was then, and some rows overlap.
 | repair-falls-behind-losses | With 6+2 and two of twelve hosts wiped every 30 s, 0.14% to 0.94% of blocks were missed (3.65% by keys), often whole sessions; slow repair is only the likely cause, and `losses` was not run after the last change | open | [Its probable cause is fixed](bugs/two-wipes-leave-chunks-unrepaired.md). `losses` was not run again |
 | fork-lost-after-parents-free | A parent's free takes its unwritten blocks out of the write queue, so its fork loses them if the host dies soon after; the audit was changed to excuse that (4% of seeds, 7bf90cda), and one later loss in 110 seeds is unexplained | no bug | In two tries a parent with 24 MiB unwritten was forked, on its own host and on another, and freed. All of the fork was on the drives within seconds. No page has promised a block that is not yet written. The one simulated loss was not traced |
 | campaign-seeds-still-fail | About one seed in a hundred of the whole-node campaigns still fails, for no stated cause, so CI runs none, and no campaign of an hour has been run | not yet tried |  |
-| sigterm-overruns-25-s | On starved processors two SIGTERMs took 28 and 29 s, where docs/policies.md says 25 s at most; not traced, and 37f2b92f changes only paced drains | not yet tried |  |
-| shed-after-the-fault-has-ended | Six searches were marked `shed` up to 4 s after a cut or pause had ended, and one missed a put; not traced | not yet tried |  |
+| sigterm-overruns-25-s | On starved processors two SIGTERMs took 28 and 29 s, where docs/policies.md says 25 s at most; not traced, and 37f2b92f changes only paced drains | open | `sigterm-overruns-25-s`. It needs no starved processors |
+| shed-after-the-fault-has-ended | Six searches were marked `shed` up to 4 s after a cut or pause had ended, and one missed a put; not traced | no bug | It did not happen in 9,773 searches through 24 pauses and cuts, at a load of 75 on 32 cores. One was `shed`, during a cut |
 | unsaved-turns-while-a-shard-is-down | A fallen-back turn whose put begins in a shard that is down stores nothing, nor do its next turns, so one session missed the same 4,500 blocks in four turns | no bug | By reading: 0.1.0's semantics say that the next turn then misses those blocks, and today's that they are counted in `unsaved`. Nothing was acknowledged |
-| drain-does-not-end | On 25 separate machines none of three drains had ended after a minute; full drives are the probable cause, but the logs were not kept and that run was not repeated | not yet tried |  |
+| drain-does-not-end | On 25 separate machines none of three drains had ended after a minute; full drives are the probable cause, but the logs were not kept and that run was not repeated | no bug | On six hosts with drives 95% full it failed after `--stall-timeout`, said why and lost nothing, as docs/policies.md says. Two drains with `--evict` each ended in a second. Separate machines were not tried again |
 | marks-erase-a-live-fragment | Holders erase a listed chunk if it changes shards during two censuses with both claims lost, or if its only lister is a new fork whose shard is down for over 30 s; the documents name only the second | open | `new-fork-erased-while-shard-down` shows the second way. The first is not tried |
 | old-chains-outlast-a-free | Chains stored by 765fa00e have no session name to ask about, so after an upgrade a fault can still keep them beyond their session's free (inferred) | not yet tried |  |
-| calls-queue-11-s-while-shedding | In overload, calls by keys took 11 s, probably in the engine's socket, where docs/overload.md says that none queues for over a second | not yet tried |  |
-| fresh-put-unknown-during-a-handover | On starved nodes a put that has returned is not found from a third host while shards change hands; the test that failed now asks again for up to 30 s | not yet tried | [Fixed](bugs/slow-handover-makes-keys-unknown.md) for handovers of up to 3 s. Longer ones are not tried |
-| handover-makes-turns-fall-back | On starved processors, planned handovers made turns fall back in two of 48 checks and again in the outside check; not traced | not yet tried |  |
-| short-pause-makes-turns-fall-back | In the run with the fan-out panic, a pause of a second made six turns fall back; the panic is fixed, and this was not traced | not yet tried |  |
+| calls-queue-11-s-while-shedding | In overload, calls by keys took 11 s, probably in the engine's socket, where docs/overload.md says that none queues for over a second | open | `shedding-begins-late-or-never` shows calls of over 5 s. It does not try them by keys |
+| fresh-put-unknown-during-a-handover | On starved nodes a put that has returned is not found from a third host while shards change hands; the test that failed now asks again for up to 30 s | open | [Fixed](bugs/slow-handover-makes-keys-unknown.md) for handovers of up to 3 s. With etcd paused for 5 s, 28 searches of 440 were `shed`, which is `healthy-shard-waits-for-etcd` |
+| handover-makes-turns-fall-back | On starved processors, planned handovers made turns fall back in two of 48 checks and again in the outside check; not traced | no bug | It did not happen in 31,038 turns during 35 SIGTERMs, with five nodes, etcd and six busy loops on one core. A slow etcd is the row slow-handover-makes-turns-fall-back |
+| short-pause-makes-turns-fall-back | In the run with the fan-out panic, a pause of a second made six turns fall back; the panic is fixed, and this was not traced | no bug | It happens: six turns in 16 pauses and cuts of a second, on a loaded machine. Each had waited for a second, after which docs/semantics.md has a turn fall back, as 0.1.0's did |
 | snug-memory-on-full-or-slow-drives | Three seeds missed blocks during an overfill with snug memory on full or slow drives; they were not traced, and that combination is no longer run | open | `the_promises_hold_with_snug_memory_on_full_drives` |
 | harbor-by-keys-with-disks-misses | Without any fault, 400 hosts by keys with disks on a saturated machine missed 2.6 million blocks in one run, and 15,805 in a later one | not yet tried |  |
 | bystanders-miss-under-faults | Through drains, a partition and power loss on 25 machines, 0.21% of blocks were missed, nearly half by sessions that no fault touched, and misses were not judged | not yet tried |  |
 | write-debt-evicts-beside-room | A host that is over its `cache_write_budget` pauses migration, so it evicts only copies although another host has room | open | `write-debt-evicts-beside-room` |
 | aborted-turn-loses-the-state | A hybrid's turn that is aborted after its first blocks has already cut the old state, so the next turn goes back to a milestone | open | `aborted-turn-loses-the-state` |
-| drives-evict-before-they-hear-of-frees | With over 16 owners, drives that turn over within seconds evict live sessions while freed blocks remain, against docs/disks.md | not yet tried |  |
-| slow-link-turn-failed | With one link at 10 Mbit/s, one turn failed or missed a block; the script could not then tell that from wrong bytes, and no cause is given | not yet tried |  |
-| degraded-host-is-still-used | Drive groups, migration and the spreading of weights ignore the degraded mark, turns wait for what only that host has, and a link of 1 Gbit/s is never marked | not yet tried |  |
+| drives-evict-before-they-hear-of-frees | With over 16 owners, drives that turn over within seconds evict live sessions while freed blocks remain, against docs/disks.md | no bug | It did not happen on 20 and on 32 hosts whose drives turned over twice, in 7 and 22 s. All 208 live blocks stayed. Hundreds of hosts were not tried |
+| slow-link-turn-failed | With one link at 10 Mbit/s, one turn failed or missed a block; the script could not then tell that from wrong bytes, and no cause is given | no bug | It did not happen in 2,432 turns with one of five links at 10 Mbit/s, 368 of them by agents that visit that host. Every block's bytes were checked |
+| degraded-host-is-still-used | Drive groups, migration and the spreading of weights ignore the degraded mark, turns wait for what only that host has, and a link of 1 Gbit/s is never marked | no bug | By reading: it costs only time. docs/semantics.md promises the mark only below about 25 Mbit/s, and says that such a host keeps its sessions and files |
 | unexplained-misses-without-faults | Runs without a fault missed blocks for no traced reason: 0.009% with the picker's hints, and four blocks in `estuary` on one drive | not yet tried |  |
 | unexplained-miss-in-the-outside-check | One of sixty runs with faults on a4707410 and 88a85920 had a miss that was never explained | not yet tried |  |
 | sglang-tenant-guard-untested | No test covers leaving out a tenant's SGLang writes that have media or no tree node, and a write that slipped through would outlast an erasure (a risk; the code reads as right) | fixed | "Keep a mistyped salt, and SGLang's evictions, from storing what no erasure reaches" |
@@ -127,7 +127,7 @@ Each is described as it was then, and some rows overlap.
 | expired-writer-repeats-a-write | A departed host's receipt goes after an hour, which is safe only if no owner's list of members is an hour behind; the journal argues that only a cancellation could be repeated | not yet tried |  |
 | deleted-versions-grow-for-ever | Each deleted version leaves two keys in etcd, and a backup reads all keys in one request of at most 256 MiB, which about a million would exceed (not tried) | open | `deleted-versions-grow-for-ever` |
 | descriptors-rise-without-disks | The soak without disks failed one of three runs on descriptors that rose by 3.2%, which is only partly explained | not yet tried |  |
-| partition-fights-over-drive-groups | Two sides of a partition that both reach etcd take turns at a group's record every few seconds, which costs copies and no data | not yet tried |  |
+| partition-fights-over-drive-groups | Two sides of a partition that both reach etcd take turns at a group's record every few seconds, which costs copies and no data | no bug | It costs only copies. In one try, six hosts were split in halves for 45 s under writes, and all 97 sessions were then read from the drives |
 | rdma-test-failed-under-load | One test of RDMA failed at a load average of 270, was not traced, and passed afterwards | not yet tried |  |
 | departed-names-stay-in-memory | Each node keeps about 100 bytes for each departed name until it restarts | not yet tried |  |
 
@@ -144,10 +144,10 @@ Each is described as it was then, and some rows overlap.
 | cut-blocks-need-room | Then: Freed and truncated blocks are discarded "beginning within two minutes"; the exception was a known issue. Since: Cut blocks "take up to a minute more, and need room to copy the rest, in memory and with its parity on the drives" | fixed | "Erase a cut chunk from the drives even if its front cannot be copied" |
 | new-fork-may-lose-its-blocks | Then: If a holder erases a fork's fragments, "the others then make them again within seconds" (disks.md). Since: A new fork may lose them "if its parent is freed and its shard stays down for over 30 s" | open | `new-fork-erased-while-shard-down` |
 | silence-counts-as-death | Then: A holder must "be proved dead by a restart or by `tensorkeel forget`". Since: It also "expires", after an hour of silence. promises.md still says that no guarantee depends on a clock | open | `expiry-loses-sessions` |
-| silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | not yet tried |  |
+| silent-drives-exception-was-edited-out | Then: A holder that does not answer "counts as having some". Since: The same. But 090cb31e excepted drives that were silent since before the session began, d4c45522 deleted that sentence, and the code keeps it (`Look::excused`) | no bug | The exception covers only blocks that were written while that holder was silent. With a holder paused, or two cut from an owner, for three minutes, none of 80 sessions on the drives was freed |
 | no-rolling-upgrade | Then: "A release works with the one before it and the one after it". Since: That sentence stays, and then: "Protocol version 10 works with no earlier one", and "Going back loses cached sessions" | no bug | The price of fixes that changed messages: one stop of the cluster, in the changelog. What was stored opens whole |
 | third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | fixed | "Keep a fork that has appended nothing, however crowded its shard is" |
-| append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | not yet tried |  |
+| append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | no bug | The price of the fix for agents that repeated such an append for ever (1de1bf4f). With three of four hosts paused, each of 24 appends returned no version and counted all its blocks |
 | lifetime-ends-while-in-use | Then: Freed "once its home has not used it for that long". Since: "Uses on a home that is cut off do not count", and it can end a minute or more late | open | `lifetime-frees-session-in-use` |
 | quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | no bug | By reading: 0.1.0's docs/disks.md already has a drain use only room "within quotas", unless it is given `--evict`. The drain fails and loses nothing |
 | crash-loses-the-latest-state | Then: Each chunk is written "soon after its append". Since: A hybrid's state is kept off the drives: "A crash loses the latest state" | not yet tried |  |
@@ -157,7 +157,7 @@ Each is described as it was then, and some rows overlap.
 | handle-may-refuse-to-resolve | Then: A superseded handle "gives its own blocks or a miss". Since: It may also resolve to `Moved` | no bug | The price of a fix: the error replaces a wrong count |
 | replacing-append-is-two-steps | Then: One that did not fit gave `Full`, with nothing written. Since: `turn.append` "truncates first, and any later failure is `Unconfirmed`". Several ranks get no such help | open | `replace-is-full-for-ever`. Ranks' turns [now truncate first too](bugs/replace-is-full-for-ever.md) |
 | repeat-may-lack-room | Then: The repeat of an append that is in memory "is not refused for lack of room". Since: Gone. The journal says that a repeat by several ranks needs room for a second copy | fixed | [Fixed](bugs/ranks-repeat-lacks-room.md) |
-| chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried | Without a fault, chains left within a second in two tries, with and without drives. A fault is not tried |
+| chain-stays-listed-longer | Then: It leaves the directory "seconds after its last own block has gone". Since: "within three minutes", and after a fault "until its idle time has doubled, or reached ten minutes" | not yet tried | Without a fault, chains left within a second in two tries, with and without drives, and in one with an owner's crash. A crash that loses a hint is not tried |
 | crowded-forks-miss-a-chunk | Then: Fewer blocks may be found if the parent is freed. Since: With forks on over four hosts, inherited keys "may miss their last chunk". This is tighter than before | no bug | By reading: 0.1.0 allowed any miss by keys once a parent was freed, and today's exception is narrower. A truncated parent is the row forks-of-cut-parent-miss-a-chunk |
 | small-ulimit-is-denied | Then: No such limit. Since: A `ulimit -f` below the node's memory gives `Denied` for writes of over 64 KiB | no bug | The price of [the fix for stray writes](bugs/stray-write-changes-another-engines-block.md) |
 | unwritable-disks-stop-failover | Then: Only an outage of etcd held up changes of ownership. Since: "The same holds while no node can write to its `data_dir`" | no bug | The price of [the fix for rollbacks](bugs/rollback-without-a-witness.md) |
@@ -214,7 +214,7 @@ Each is described as it was then, and some rows overlap.
 | A takeover | runbook.md: half a second. But overload.md, semantics.md: longer | no bug | By reading, the page was wrong: half a second is usual, and slowness breaks no promise. Large shards have their own known issues |
 | Expiry | runbook.md: a dead host expires. But turnover.md: never on three hosts, or if drained | no bug | By reading, the page was wrong: docs/runbook.md left out the exceptions, which keep last copies. `hosts_that_a_shard_needs_never_expire` tests one |
 | Expiry and drives | turnover.md: not while a drive group names it. But turnover.md: holders expire, and sessions are lost | no bug | By reading `Catalog::expire`, both hold: a holder expires only after its groups have replaced it. The loss itself is the row expiry-loses-sessions |
-| A lost shard | semantics.md: recovers its lists. But tenants.md: not a tenant's that was ever erased | not yet tried |  |
+| A lost shard | semantics.md: recovers its lists. But tenants.md: not a tenant's that was ever erased | fixed | "Keep gone what was removed or erased, whichever members are lost". In a real try, an erased tenant's 14 later sessions were all recovered |
 | Routed experts | the changelog: such engines do not load. But vllm.md: nor do they save | no bug | By reading, the page was wrong: they neither load nor save, and the changelog now says so |
 | Rolling upgrades | runbook.md: a release works with the one before. But runbook.md: this one does not | no bug | By reading, the page was wrong: the rule holds unless the changelog says otherwise. The stop is a recorded cost |
 | What an upgrade keeps | runbook.md: cached sessions. But semantics.md: none without `cache_disk` | no bug | By reading, the page was wrong: sessions outlast a stop only with a `cache_disk`, and docs/runbook.md now says so |
