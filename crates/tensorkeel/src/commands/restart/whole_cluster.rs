@@ -62,6 +62,8 @@ impl WholeCluster {
         let mut this =
             Self { map, versions: saved_versions(client).await.context("cannot list the weights")? };
         ask(client, &this.map.members, |then, now| (then != now).then_some("has just restarted")).await?;
+        // Groups may have changed until the last member said that it was whole.
+        this.map.shards = client.map().await?.shards;
         if this.last_copy_among(&[]).is_some() {
             let lost = client.lost_versions().await?;
             this.versions.retain(|it| !lost.contains(&it.upload));
