@@ -130,7 +130,9 @@ impl Sessions {
             walk(&holdings.copies, |id, copy| {
                 count += 1;
                 holdings.unreported.note(now, id, copy);
-                self.doubt((is_due(now, id, copy) && !holdings.is_in_use(id)).then_some(id));
+                // Any call may have fetched the rest, long after the open's own fetch gave up.
+                let can_settle = id.as_chain().is_none() && copy.owes_settlement() && self.is_whole(id, copy);
+                self.doubt((can_settle || is_due(now, id, copy) && !holdings.is_in_use(id)).then_some(id));
                 emptied.extend(is_emptied(id, copy).then(|| id.clone()));
             })
             .await;

@@ -1,9 +1,10 @@
 //! A session that keeps changing hosts.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Duration;
 
-use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
 
 #[test]
 fn a_distant_reader_follows_a_session_that_each_home_passes_on_and_drops() {
@@ -41,5 +42,32 @@ fn a_distant_reader_follows_a_session_that_each_home_passes_on_and_drops() {
             Ok(())
         };
         tokio::try_join!(drains, reads).map(drop)
+    });
+}
+
+#[test]
+fn a_former_home_is_released_soon_after_a_late_resolve_has_fetched_everything() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
+        sim.client(0).switch_policy("memory", false).await?;
+        sim.rest(1).await;
+        let mebibytes = |numbers: Range<u64>| Vec::from_iter(numbers.map(|number| block(number, 1 << 20)));
+        sim.cache(0).open("agent").await?.append(mebibytes(0..4)).await?;
+        let ballast = sim.cache(1).open("ballast").await?;
+        ballast.append(mebibytes(100..108)).await?;
+        let view = ballast.resolve().await?;
+        let session = sim.cache(1).open("agent").await?;
+        let owed = async || anyhow::Ok(sim.client(0).remains(&sim.name(0)).await?.sessions);
+        // The open's own fetch gives up meanwhile.
+        sim.rest(10).await;
+        assert_eq!(owed().await?, 1);
+        drop(view);
+        sim.cache(1).free("ballast").await?;
+
+        assert_eq!(session.resolve().await?.len(), 4);
+
+        sim.rest(3).await;
+        assert_eq!(owed().await?, 0);
+        Ok(())
     });
 }
