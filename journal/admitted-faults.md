@@ -5,8 +5,8 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 34 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 61 |
+| fixed | The commit with that subject has the fix and its test | 38 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 57 |
 | no bug | It did not happen in a real try, or breaks no promise | 66 |
 | not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 31 |
 
@@ -81,7 +81,7 @@ Each is described as it was then, and some rows overlap.
 | same-keys-on-disk-hide-a-version | A search by `versions` may miss where over three sessions on disk have the same keys with other bytes, and any search may while their manifests take over 0.2 s | open | `same-keys-on-disk-hide-a-version`. Slow manifests were not tried |
 | search-short-for-five-seconds | Where a session's first keys were also put, `prefix_len` and `resolve` may be short for five seconds after a lookup in vain | no bug | By reading: the semantics give these five seconds, in 0.1.0 and today. The result is a miss |
 | overload-by-keys-misses-untraced | At twice the load by keys, 18% of the blocks were missed with no turn shed, and the cause was not traced | not yet tried |  |
-| waiting-resolves-test-failed-once | The test that resolves by keys wait for each other and miss nothing failed once, for a cause that is unknown (suspected) | not yet tried |  |
+| waiting-resolves-test-failed-once | The test that resolves by keys wait for each other and miss nothing failed once, for a cause that is unknown (suspected) | no bug | It did not happen in 46 runs on a loaded machine, 28 of them on one or two shared cores |
 | refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | open | `refused-put-starves-others` |
 | one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
@@ -97,9 +97,9 @@ Each is described as it was then, and some rows overlap.
 |---|---|---|---|
 | repair-falls-behind-losses | With 6+2 and two of twelve hosts wiped every 30 s, 0.14% to 0.94% of blocks were missed (3.65% by keys), often whole sessions; slow repair is only the likely cause, and `losses` was not run after the last change | open | [Its probable cause is fixed](bugs/two-wipes-leave-chunks-unrepaired.md). `losses` was not run again |
 | fork-lost-after-parents-free | A parent's free takes its unwritten blocks out of the write queue, so its fork loses them if the host dies soon after; the audit was changed to excuse that (4% of seeds, 7bf90cda), and one later loss in 110 seeds is unexplained | no bug | In two tries a parent with 24 MiB unwritten was forked, on its own host and on another, and freed. All of the fork was on the drives within seconds. No page has promised a block that is not yet written. The one simulated loss was not traced |
-| campaign-seeds-still-fail | About one seed in a hundred of the whole-node campaigns still fails, for no stated cause, so CI runs none, and no campaign of an hour has been run | not yet tried |  |
+| campaign-seeds-still-fail | About one seed in a hundred of the whole-node campaigns still fails, for no stated cause, so CI runs none, and no campaign of an hour has been run | not yet tried | 21 new seeds of `endurance` and 9 of `promises` passed, which is too few to tell |
 | sigterm-overruns-25-s | On starved processors two SIGTERMs took 28 and 29 s, where docs/policies.md says 25 s at most; not traced, and 37f2b92f changes only paced drains | open | `sigterm-overruns-25-s`. It needs no starved processors |
-| shed-after-the-fault-has-ended | Six searches were marked `shed` up to 4 s after a cut or pause had ended, and one missed a put; not traced | no bug | It did not happen in 9,773 searches through 24 pauses and cuts, at a load of 75 on 32 cores. One was `shed`, during a cut |
+| shed-after-the-fault-has-ended | Six searches were marked `shed` up to 4 s after a cut or pause had ended, and one missed a put; not traced | not yet tried | It did not happen in 9,773 searches through 24 pauses and cuts, at a load of 75 on 32 cores. One was `shed`, during a cut. But in one of four checks under such load, two turns fell back late, one 1.6 s after a partition, and that is not traced |
 | unsaved-turns-while-a-shard-is-down | A fallen-back turn whose put begins in a shard that is down stores nothing, nor do its next turns, so one session missed the same 4,500 blocks in four turns | no bug | By reading: 0.1.0's semantics say that the next turn then misses those blocks, and today's that they are counted in `unsaved`. Nothing was acknowledged |
 | drain-does-not-end | On 25 separate machines none of three drains had ended after a minute; full drives are the probable cause, but the logs were not kept and that run was not repeated | no bug | On six hosts with drives 95% full it failed after `--stall-timeout`, said why and lost nothing, as docs/policies.md says. Two drains with `--evict` each ended in a second. Separate machines were not tried again |
 | marks-erase-a-live-fragment | Holders erase a listed chunk if it changes shards during two censuses with both claims lost, or if its only lister is a new fork whose shard is down for over 30 s; the documents name only the second | open | `new-fork-erased-while-shard-down` shows the second way. The first is not tried |
