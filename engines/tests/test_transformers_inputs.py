@@ -7,6 +7,7 @@ from functools import partial, wraps
 from types import SimpleNamespace
 from unittest.mock import patch
 
+import numpy
 import pytest
 import torch
 from harness.models import TINY, WINDOWED
@@ -732,6 +733,32 @@ def test_a_class_of_the_callers_is_known_by_its_strings_and_collections(hosts, v
     tokens, cached = prompt(str(values), 100), []
     for value, folder in [(values[0], TINY), (values[1], TINY), (values[0], elsewhere)]:
         model = Own.from_pretrained(folder)
+        model.steering = value
+        cached.append(take_turn(hosts(model)[0], tokens)[1])
+
+    assert cached == [0, 0, 96]
+
+
+def scaling(factor):
+    return lambda states: states * factor
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        (torch.abs, torch.neg),
+        (torch.nn.functional.relu, torch.nn.functional.silu),
+        (lambda it: it + 1, lambda it: it - 1),
+        (scaling(2), scaling(3)),
+        (partial(torch.clamp, min=0), partial(torch.clamp, min=1)),
+        (numpy.ones(4), numpy.zeros(4)),
+    ],
+    ids=["builtin", "function", "lambda", "closure", "partial", "array"],
+)
+def test_a_class_of_the_callers_is_known_by_its_functions_and_arrays(hosts, values, request):
+    tokens, cached = prompt(request.node.name, 100), []
+    for value in (*values, values[0]):
+        model = Own.from_pretrained(TINY)
         model.steering = value
         cached.append(take_turn(hosts(model)[0], tokens)[1])
 

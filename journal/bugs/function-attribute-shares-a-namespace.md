@@ -1,15 +1,15 @@
-# Models that differ in a function share their blocks
+# Models that differed in a function shared their blocks
 
-**How it showed.** A class of the caller's applies `self.steer` to its embeddings. The model with `torch.neg` was answered from the blocks of the one with `torch.abs`.
+**How it showed.** A class of the caller's applied `self.steer` to its embeddings. The model with `torch.neg` was answered from the blocks of the one with `torch.abs`.
 
 **Found by.** Its author, by reading, after [strings and lists](strings-and-lists-share-a-namespace.md) were covered.
 
-**Cause.** `_attributes` leaves out functions, NumPy arrays and other objects. Within a collection they are known only by their class.
+**Cause.** `_attributes` left out functions, NumPy's arrays and other objects.
 
-**Fix.** None yet, and none was tried. A closure or an arbitrary object has no name that holds across processes. To share nothing beside one would also stop models that only keep a tokenizer or a logger.
+**Fix.** In part. A function is known by its code, defaults and closure, a builtin by its name, and an array by its bytes. Other objects, and the globals that a function reads, have no name that holds across processes. To share nothing beside one would also stop models that only keep a tokenizer or a logger.
 
-**Test.** `known_issues/function-attribute-shares-a-namespace.py`.
+**Test.** `test_a_class_of_the_callers_is_known_by_its_functions_and_arrays`. `known_issues/object-attribute-shares-a-namespace.py` shows the rest.
 
-**Cost.** None.
+**Cost.** Such a class shares only between processes with one version of Python.
 
 **Wrong guesses.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `one_of_two_hosts_marks_what_it_serves_while_the_other_may_have_dropped_it`.
 
-**Cost.** After the death of one of two hosts, turns miss put blocks until the survivor has every shard. Without etcd it cannot take them.
+**Cost.** After the death of one of two hosts, turns miss put blocks until the survivor has every shard. Without etcd it cannot take them. While the two are cut from each other and each keeps some shards, turns on both miss put blocks.
 
 **Wrong guesses.** That every host which hears no other must mark. The survivor of two would then give turns no put block.

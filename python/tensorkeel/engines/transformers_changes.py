@@ -1,5 +1,6 @@
 """Whether a transformers model still computes what its namespace stands for."""
 
+import hashlib
 import inspect
 import logging
 import re
@@ -7,9 +8,11 @@ import threading
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import Enum
-from functools import cache
+from functools import cache, partial
+from types import BuiltinFunctionType, CellType, CodeType, FunctionType, MethodDescriptorType, MethodType
 from typing import Any
 
+import numpy
 import torch
 from torch.nn.modules import module as all_modules
 from torch.overrides import _get_current_function_mode_stack
@@ -30,9 +33,13 @@ _ROUNDING = ("quantization_scheme", "quantization_status", "quantization_enabled
 _BOOKKEEPING = frozenset(
     {*vars(torch.nn.Module()), "_output_capturing_hooks_installed", "_require_grads_hooks"}
     | {"name_or_path", "hf_device_map", "model_tags", "warnings_issued", "_weight_conversions"}
+    | {"forward", "_old_forward", "_compiled_call", "_compiled_call_impl", "_gradient_checkpointing_func"}
+    | {"generate", "prepare_inputs_for_generation", "_prepare_encoder_decoder_kwargs_for_generation"}
 )
 _PLAIN = (int, float, str, bytes, range, slice, Enum, torch.dtype)
 _COLLECTION = (list, tuple, set, frozenset, dict)
+_CODE = (BuiltinFunctionType, FunctionType, MethodDescriptorType, MethodType, partial)
+_ARRAYS = (torch.Tensor, numpy.ndarray, numpy.generic)
 _LOOKING = threading.Lock()
 
 logger = logging.getLogger("tensorkeel")
@@ -112,7 +119,7 @@ def _attributes(module: Any) -> dict[str, object]:
     return {
         name: _contents(value)
         for name, value in vars(module).items()
-        if name not in _BOOKKEEPING and isinstance(value, (*_PLAIN, *_COLLECTION, torch.Tensor))
+        if name not in _BOOKKEEPING and isinstance(value, (*_PLAIN, *_COLLECTION, *_CODE, *_ARRAYS))
     }
 
 
@@ -122,11 +129,35 @@ def _contents(value: object, within: tuple[int, ...] = ()) -> object:
         return hash_of(value)
     if isinstance(value, _PLAIN):
         return value
-    if not isinstance(value, _COLLECTION) or id(value) in within:
+    if id(value) in within or (parts := _parts(value)) is None:
         return [type(value).__qualname__]
-    items = value.items() if isinstance(value, dict) else value
-    found = [_contents(item, (*within, id(value))) for item in list(items)]
+    found = [_contents(part, (*within, id(value))) for part in parts]
     return sorted(found, key=repr) if isinstance(value, set | frozenset) else found
+
+
+def _parts(value: object) -> list[object] | None:
+    match value:
+        case dict():
+            return list(value.items())
+        case list() | tuple() | set() | frozenset():
+            return list(value)
+        case numpy.ndarray() | numpy.generic():
+            items = value.tolist() if value.dtype.hasobject else hashlib.sha256(value.tobytes()).hexdigest()
+            return [str(value.dtype), value.shape, items]
+        case partial():
+            return [value.func, value.args, value.keywords]
+        case MethodType():
+            return [value.__func__]
+        case BuiltinFunctionType() | MethodDescriptorType():
+            return [getattr(value, "__module__", None), value.__qualname__]
+        case FunctionType():
+            return [value.__code__, value.__defaults__, value.__kwdefaults__, value.__closure__]
+        case CodeType():
+            return [value.co_qualname, value.co_code, value.co_names, value.co_consts]
+        case CellType():
+            with suppress(ValueError):  # It may be empty.
+                return [value.cell_contents]
+    return None
 
 
 def _foreign_hooks(model: Any) -> Iterator[str]:

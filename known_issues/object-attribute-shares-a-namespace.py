@@ -1,12 +1,14 @@
-"""Two transformers models that differ only in a function on a class of one's own share their blocks.
+"""Two transformers models that differ only within an object on a class of one's own share their blocks.
 
-`transformers_changes._attributes` covers numbers, strings, tensors and collections of them. A function, a
-NumPy array or any other object is left out, so the second model is answered from the first one's cache.
-The control chooses the same functions by a string.
+`transformers_changes._attributes` covers numbers, strings, arrays, functions and collections of them. Any
+other object is left out, so the second model is answered from the first one's cache.
+The control puts the function on the model itself.
 """
 
 # Seconds: 40
 # Needs: engines
+
+from types import SimpleNamespace
 
 import torch
 from harness.models import TINY
@@ -19,7 +21,7 @@ from transformers import LlamaForCausalLM
 
 class Steered(LlamaForCausalLM):
     def forward(self, input_ids=None, attention_mask=None, position_ids=None, inputs_embeds=None, **options):
-        steer = getattr(torch, self.steer) if IS_CONTROL else self.steer
+        steer = self.steer if IS_CONTROL else self.steer.by
         embeddings = steer(self.get_input_embeddings()(input_ids))
         return super().forward(None, attention_mask, position_ids, inputs_embeds=embeddings, **options)
 
@@ -34,7 +36,7 @@ def main():
     with cluster_of(1) as cluster:
         for name in ("abs", "neg"):
             model = Steered.from_pretrained(TINY)
-            model.steer = name if IS_CONTROL else getattr(torch, name)
+            model.steer = getattr(torch, name) if IS_CONTROL else SimpleNamespace(by=getattr(torch, name))
             turn = Sessions(model, Layer(cluster.socket(0))).restore(None, tokens)
             answer, right = generate(model, turn.cache), generate(model, None)
             print(f"{turn.cached_tokens} cached, saved: {turn.save(answer)}, {answer[-8:]} for {right[-8:]}")
