@@ -174,6 +174,13 @@ impl Catalog {
         member_in(self.get(self.keys.member(NodeKey::of(name))).await?.as_ref(), name)
     }
 
+    /// Whether the process `node`, which has joined at some time, has been removed or succeeded since.
+    pub async fn has_ended(&self, node: NodeId) -> Result<bool> {
+        let member =
+            self.get(self.keys.member(node.key)).await?.as_ref().map(decode::<Member>).transpose()?;
+        Ok(member.is_none_or(|it| it.id.incarnation > node.incarnation))
+    }
+
     /// Removes `dead`, on an operator's word. Returns false, and leaves it, if it has started again since.
     pub async fn forget(&self, dead: &Member) -> Result<bool> {
         let change = |member: Option<&Member>, _| member.filter(|member| member.id != dead.id).cloned();

@@ -382,7 +382,7 @@ impl Operator {
             if seen != Some(record.retained_at) {
                 return Ok(OperatorResponse::RetainedAt(record.retained_at));
             }
-            let is_home_dead = self.directory.machine().topology().is_proved_dead(record.home);
+            let is_home_dead = self.is_proved_dead(record.home, deadline).await;
             let retaining = Retaining { retention, replaces: record.retained_at, is_home_dead };
             let answer = if is_home_dead {
                 let outcome = self.sessions.retain(id, record.epoch, retaining, deadline).await;
@@ -398,6 +398,16 @@ impl Operator {
                 None => return Err(Error::Unconfirmed(format!("the home of {id} does not answer"))),
             }
         }
+    }
+
+    /// One that this node has never heard of has either just joined, or left before this node began. Only etcd knows which.
+    async fn is_proved_dead(&self, node: NodeId, deadline: Instant) -> bool {
+        if self.directory.machine().topology().is_proved_dead(node) {
+            return true;
+        }
+        let is_member = self.directory.machine().topology().member(node.key).is_some();
+        let patience = deadline.saturating_duration_since(Instant::now()) / 2;
+        !is_member && matches!(Box::pin(timeout(patience, self.catalog.has_ended(node))).await, Ok(Ok(true)))
     }
 
     async fn namespaces(&self, deadline: Instant) -> Vec<NamespaceInfo> {

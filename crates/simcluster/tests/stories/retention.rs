@@ -124,3 +124,25 @@ fn a_retention_changes_although_the_home_has_restarted() {
         Ok(())
     });
 }
+
+#[test]
+fn a_retention_changes_on_a_transient_host_that_has_started_since_the_home_left() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        sim.cache(3).open("agent").await?.append(blocks(0..2)).await?;
+        sim.rest(20).await;
+        sim.terminate(4).await?;
+        sim.kill(3);
+        sim.forget(3).await?;
+        sim.rest(20).await;
+        sim.add_arg(4, "--transient");
+        sim.restart(4);
+        sim.ready().await?;
+
+        for retention in [Retention::Pinned, Retention::Evictable, Retention::WhileUsed(LIFETIME)] {
+            sim.cache(4).retain("agent", retention).await?;
+            assert_eq!(retentions(&sim).await?, [retention]);
+        }
+        Ok(())
+    });
+}
