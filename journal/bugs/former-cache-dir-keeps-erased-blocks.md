@@ -10,6 +10,6 @@
 
 **Tests.** The story `tenants::no_blocks_stay_in_a_directory_that_the_cache_has_left`, and `only_a_node_s_own_files_in_directories_that_it_has_left_are_deleted`.
 
-**Cost.** A start that omits a directory by mistake loses that drive's fragments. Of the directories that were left under an earlier release, only the default is known.
+**Cost.** A start that omits a directory by mistake loses that drive's fragments. Of the directories that were left under an earlier release, [only some are known](upgrade-leaves-a-former-drive.md).
 
 **Wrong guesses.** None.

@@ -17,8 +17,8 @@ use crate::folder::{FOLDER, SUFFIX, prefix, prefix_of_sized};
 pub struct DirHistory {
     /// The file that lists them.
     pub list: PathBuf,
-    /// Earlier releases have used this one without listing it.
-    pub default: PathBuf,
+    /// Earlier releases may have used these without listing them: the default, and those that the settings name.
+    pub unlisted: Vec<PathBuf>,
     /// Those that it has now.
     pub dirs: Vec<PathBuf>,
     /// See [`Options::owner`](crate::Options::owner).
@@ -38,7 +38,9 @@ impl DirHistory {
                 outcome = outcome.and(self.append(&entry));
             }
         }
-        former.push((self.owner, self.default.clone()));
+        for dir in &self.unlisted {
+            former.push((self.owner, path::absolute(dir)?));
+        }
         former.iter().map(|entry| self.clear(entry)).fold(outcome, Result::and)
     }
 
@@ -114,7 +116,7 @@ mod tests {
         let start = |node: u8, names: &[&str]| {
             let (dirs, owner) = (Vec::from_iter(names.iter().map(|it| at(it))), [node; _]);
             let (list, default) = (at(&format!("list-{node}")), at(&format!("default-{node}")));
-            DirHistory { list, default, dirs: dirs.clone(), owner }.clear_former().unwrap();
+            DirHistory { list, unlisted: vec![default], dirs: dirs.clone(), owner }.clear_former().unwrap();
             if !dirs.is_empty() {
                 Drives::open(Options { dirs, capacity_bytes: 4 << 20, bytes_per_s: None, owner, key: None })
                     .unwrap();

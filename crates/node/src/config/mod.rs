@@ -50,6 +50,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The disk tier of the cache, if there is one.
     pub cache_disk: Option<CacheDisk>,
+    /// The directories that are named for it, if there is none. They may have a file of an earlier life.
+    pub idle_cache_dirs: Vec<PathBuf>,
     /// How chunks are cut for the drives, unless that is left to the size of the cluster.
     pub cache_stripe: Option<Layout>,
     /// The members of the metadata store.

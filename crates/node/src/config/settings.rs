@@ -417,6 +417,7 @@ impl Settings {
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir,
             memory_bytes: memory.unwrap_or(1 << 30),
+            idle_cache_dirs: if has_disk { Vec::new() } else { cache_disk.dirs.clone() },
             cache_disk: has_disk.then_some(cache_disk),
             cache_stripe: setting!(cache_stripe, "1 to 12, plus 0 to 4, such as 3+1 or 6+2", parsed),
             etcd_endpoints,

@@ -556,6 +556,37 @@ fn no_blocks_stay_in_a_directory_that_the_cache_has_left() {
     });
 }
 
+#[test]
+fn no_blocks_stay_in_a_directory_that_only_the_settings_name() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        for host in 0..3 {
+            let dir = sim.data_dir(host);
+            let file = format!("{dir}/node.toml");
+            std::fs::write(&file, format!("cache_disk = '64MiB'\ncache_dirs = ['{dir}/cache/nvme']"))?;
+            sim.terminate(host).await?;
+            sim.add_arg(host, &format!("--config={file}"));
+            sim.restart(host);
+            sim.ready().await?;
+        }
+        sim.rest(20).await;
+        fill(&sim, "acme", 0).await?;
+        sim.terminate(0).await?;
+        assert!(on_drives(&sim, 0, 0..60) > 0);
+        // Earlier releases kept no such list.
+        std::fs::remove_file(format!("{}/cache-dirs", sim.data_dir(0)))?;
+        sim.add_arg(0, "--cache-disk=0");
+        sim.restart(0);
+        sim.ready().await?;
+
+        assert_eq!(sim.client(1).erase_tenant("acme").await?.unreachable, []);
+
+        sim.rest(120).await;
+        assert_eq!(on_drives(&sim, 0, 0..60), 0);
+        Ok(())
+    });
+}
+
 async fn erase_beside_a_faulty_drive(fault: DriveFault, restarts: bool) -> Result<()> {
     let sim = Sim::start(Shape::with_drives(4)).await;
     fill(&sim, "acme", 0).await?;

@@ -189,7 +189,7 @@ impl Disks {
         });
         spawn_local(this.clone().clear_former(DirHistory {
             list: config.data_dir.join("cache-dirs"),
-            default: config.data_dir.join(CacheDisk::DEFAULT_DIR),
+            unlisted: [&[config.data_dir.join(CacheDisk::DEFAULT_DIR)], &config.idle_cache_dirs[..]].concat(),
             dirs: own.map_or_else(Vec::new, |own| own.dirs.clone()),
             owner,
         }));
