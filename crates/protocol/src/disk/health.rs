@@ -106,6 +106,7 @@ struct Seen {
     rests: u32,
     /// Its last report came with a ping of its own, so the next is expected in the same way.
     is_asking: bool,
+    has_reported: bool,
     useless_since: Option<Time>,
 }
 
@@ -124,6 +125,7 @@ impl Health {
             unasked: 0,
             rests: 0,
             is_asking: false,
+            has_reported: false,
             useless_since,
         };
         let seen = self.nodes.entry(member.id.key).or_insert_with(|| new(None, 0));
@@ -192,6 +194,7 @@ impl Health {
             Some(report.capacity_bytes).filter(|it| *it > 0).unwrap_or(seen.report.capacity_bytes);
         let has_slowed = report.write_time >= STRAGGLER_TIME.max(seen.report.write_time.saturating_mul(2));
         (seen.report, seen.unanswered, seen.is_asking) = (Report { capacity_bytes, ..report }, 0, false);
+        seen.has_reported = true;
         let is_working = matches!(seen.report.condition, Condition::Working(_));
         seen.rests = if is_working && !is_back { WATCHED_RESTS } else { 0 };
         if has_slowed {
@@ -245,6 +248,11 @@ impl Health {
         let has_no_drive =
             |seen: &Seen| matches!(seen.report.condition, Condition::Failed | Condition::Absent);
         self.seen(node).is_some_and(|seen| seen.is_silent() || has_no_drive(seen))
+    }
+
+    /// Whether `node` has said that it is opening its drives. Writes wait for that, however long it takes.
+    pub fn is_opening(&self, node: NodeId) -> bool {
+        self.seen(node).is_some_and(|seen| seen.has_reported && seen.report.condition == Condition::Opening)
     }
 
     /// The one holder whose drives would hold up the writes of all the others, if chunks have parity without it.

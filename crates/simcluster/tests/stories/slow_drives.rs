@@ -113,3 +113,29 @@ fn a_search_by_keys_waits_as_long_for_a_drive_as_a_read_by_name() {
         Ok(())
     });
 }
+
+#[test]
+fn a_host_that_is_opening_its_drive_holds_up_no_write() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for number in 1000..1040 {
+            sim.cache(0).open(&number.to_string()).await?.append(vec![block(number, 256 << 10)]).await?;
+            sim.rest(1).await;
+        }
+        sim.terminate(3).await?;
+        sim.add_arg(3, "--cache-disk-rate=50KB");
+        sim.restart(3);
+
+        for number in 0..150 {
+            sim.cache(0).open(&number.to_string()).await?.append(vec![block(number, 256 << 10)]).await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+
+        assert_eq!(sim.client(3).status().await?.disk.capacity_bytes, 0, "it is still opening");
+        assert_eq!(sim.client(0).status().await?.disk.unwritten_bytes, 0);
+        for number in 0..150 {
+            assert_eq!(sim.cache(1).read(&number.to_string()).await?.len(), 1, "{number}");
+        }
+        Ok(())
+    });
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Stripe};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::disk::{
     Claim, Fragment, FragmentId, Layout, Place, Queued, RecordKey, Reference, STRAGGLER_TIME, Stored,
@@ -19,7 +19,7 @@ use tensorkeel_protocol::residency::Class;
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 
 use super::encoding::Encoded;
@@ -414,13 +414,7 @@ impl Writer {
         claims: Arc<[Claim]>,
         taken: &mut Vec<Place>,
     ) -> Outcome {
-        let choose = || {
-            let (group, topology) = (self.groups.of(stripe), self.groups.topology());
-            let straggler = self.groups.straggler(&group);
-            places_for_write(&topology, &group, |it| self.placer.is_usable(it) && Some(it) != straggler)
-                .or_else(|| places_for_write(&topology, &group, |it| !self.placer.is_excluded(it)))
-        };
-        let Some((layout, places)) = choose() else { return Outcome::Unreadable };
+        let Some((layout, places)) = self.places(stripe) else { return Outcome::Unreadable };
         let codes = self.groups.codes;
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout, codes), chunk, reference);
         let chunks = batch.to_vec();
@@ -434,7 +428,11 @@ impl Writer {
         let writes = places.iter().filter(|it| !taken.contains(it)).map(async |&(holder, fragment)| {
             let (batch, claims) = (batch.clone(), claims.clone());
             let part = BatchPart { batch, claims, stripe, fragment, reason: Reason::New };
-            self.placer.give(Arc::new(part), holder, urgency).await.map(|()| (holder, fragment))
+            tokio::select! {
+                biased;
+                receipt = self.placer.give(Arc::new(part), holder, urgency) => receipt.ok().map(|()| (holder, fragment)),
+                () = self.passed_over_for_opening(holder, stripe) => None,
+            }
         });
         let (began, receipts) = (Instant::now(), join_all(writes).await);
         if began.elapsed() >= STRAGGLER_TIME {
@@ -447,8 +445,10 @@ impl Writer {
             return Outcome::Unreadable;
         }
         // Repair comes too late if the next host stops as soon as the absent one is back. A flush has no time for this.
-        let has_parity = |(layout, places): (Layout, Vec<Place>)| places.len() > layout.data();
-        if count == layout.data() && !self.is_flushing() && choose().is_some_and(has_parity) {
+        if count == layout.data()
+            && !self.is_flushing()
+            && self.places(stripe).is_some_and(|it| has_parity(&it))
+        {
             return Outcome::Exposed;
         }
         if self.has_own_budget {
@@ -462,6 +462,36 @@ impl Writer {
         let is_whole = count == places.len() && places.iter().map(|(node, _)| &node.key).eq(&group.holders);
         if is_whole { Outcome::Whole } else { Outcome::Written }
     }
+
+    /// How a batch of `stripe` would be cut now, and for whom.
+    fn places(&self, stripe: Stripe) -> Option<(Layout, Vec<Place>)> {
+        let (group, topology) = (self.groups.of(stripe), self.groups.topology());
+        let (straggler, health) = (self.groups.straggler(&group), self.groups.health.borrow());
+        let among = |is_asked: &dyn Fn(NodeId) -> bool| places_for_write(&topology, &group, is_asked);
+        let is_quick = |it| self.placer.is_usable(it) && Some(it) != straggler;
+        among(&|it| is_quick(it) && !health.is_opening(it))
+            .filter(has_parity)
+            .or_else(|| among(&is_quick))
+            .or_else(|| among(&|it| !self.placer.is_excluded(it)))
+    }
+
+    /// Returns once `holder` has turned out to be opening its drives, and the others of `stripe` suffice.
+    async fn passed_over_for_opening(&self, holder: NodeId, stripe: Stripe) {
+        let is_left_out = |(_, places): (Layout, Vec<Place>)| places.iter().all(|(node, _)| *node != holder);
+        loop {
+            sleep(STRAGGLER_TIME).await;
+            // That has it pinged.
+            self.groups.standing_of(holder.key);
+            if self.groups.health.borrow().is_opening(holder) && self.places(stripe).is_some_and(is_left_out)
+            {
+                return;
+            }
+        }
+    }
+}
+
+fn has_parity((layout, places): &(Layout, Vec<Place>)) -> bool {
+    places.len() > layout.data()
 }
 
 /// Runs `job`, which reads all of `batch`. For a small one, the way to another thread and back would take longer.
