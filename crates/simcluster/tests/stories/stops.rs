@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use tensorkeel_simcluster::{Shape, Sim, block, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, story};
 
 /// Forty sessions of two blocks each.
 pub(crate) async fn store_sessions(sim: &Sim, home: usize) -> Result<Vec<String>> {
@@ -100,5 +100,32 @@ fn a_process_that_lingers_after_a_stop_of_the_cluster_holds_up_no_shard() {
             _ = sim.terminate(0) => anyhow::bail!("the shards were down for as long as host 0 lingered"),
             outcome = restart_the_others => outcome,
         }
+    });
+}
+
+#[test]
+fn a_stop_writes_to_drives_that_have_just_refused_a_write() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(3)).await;
+        sim.rest(3).await;
+        (0..3).for_each(|host| sim.set_all_drives(host, Some(DriveFault::Failed)));
+        sim.cache(0).open("during").await?.append(blocks(0..10)).await?;
+        sim.eventually(async || {
+            ensure!(sim.client(0).status().await?.disk.unwritten_bytes > 0, "no write has been refused");
+            Ok(())
+        })
+        .await?;
+        (0..3).for_each(|host| sim.set_all_drives(host, None));
+        sim.rest(4).await;
+        sim.cache(0).open("after").await?.append(blocks(10..20)).await?;
+
+        try_join_all((0..3).map(|host| sim.terminate(host))).await?;
+        (0..3).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+
+        for name in ["during", "after"] {
+            assert_eq!(sim.cache(1).read(name).await?.len(), 10, "{name}");
+        }
+        Ok(())
     });
 }

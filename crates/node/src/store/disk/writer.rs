@@ -473,6 +473,8 @@ impl Writer {
             .filter(has_parity)
             .or_else(|| among(&is_quick))
             .or_else(|| among(&|it| !self.placer.is_excluded(it)))
+            // At a stop there is no later try, and holders that have failed a write may well take this one.
+            .or_else(|| among(&|it| self.is_flushing() && !health.is_unable(it)))
     }
 
     /// Returns once `holder` has turned out to be opening its drives, and the others of `stripe` suffice.
