@@ -253,11 +253,12 @@ async fn serve(
         if !store.disks().is_writer() {
             return steering.drain.stop(&catalog).await;
         }
+        let signalled = tokio::time::Instant::now();
         let leave = async {
             let hand_over =
                 async { _ = tokio::join!(steering.drain.stop(&catalog), store.disks().caught_up()) };
             shutdown.while_others_stay(hand_over).await;
-            is_directory_saved.set(config.cache_disk.is_none() || checkpoints.save().await);
+            is_directory_saved.set(config.cache_disk.is_none() || checkpoints.save(signalled).await);
         };
         sessions.repeat_writes_now();
         let others = async { shutdown.outlast_writers(store.disks().ends_a_group()).await };

@@ -16,8 +16,10 @@ use super::{CheckpointFile, Directory};
 const SHARING_TIMEOUT: Duration = Duration::from_millis(500);
 /// It waits so long while large ones are on their way.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
-/// A disk that hangs must not keep the process from ending.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A disk that hangs must not keep the process from ending. This counts from the signal.
+const WRITE_DEADLINE: Duration = Duration::from_secs(21);
+/// After a long handover, shards that are still here get this much all the same.
+const MIN_WRITE_TIME: Duration = Duration::from_secs(5);
 const SHARING_POLL: Duration = Duration::from_millis(5);
 const REMOVAL_POLL: Duration = Duration::from_millis(250);
 const RESERVE_RETRY: Duration = Duration::from_secs(2);
@@ -40,7 +42,7 @@ impl Checkpoints {
     }
 
     /// Seals every replica on this node, and returns whether all are saved. The process must end afterwards.
-    pub(crate) async fn save(&self) -> bool {
+    pub(crate) async fn save(&self, signalled: Instant) -> bool {
         self.is_saving.set(true);
         self.directory.drive(machine::Directory::stop);
         let began = Instant::now();
@@ -51,7 +53,9 @@ impl Checkpoints {
         }
         let checkpoints: Vec<_> = self.directory.machine().checkpoints().cloned().collect();
         let (shards, shared) = (checkpoints.len(), self.directory.machine().has_shared_checkpoints());
-        let write = tokio::time::timeout(WRITE_TIMEOUT, self.with_file(|file| file.write(checkpoints)));
+        let least = if shards > 0 { MIN_WRITE_TIME } else { SHARING_TIMEOUT };
+        let deadline = (signalled + WRITE_DEADLINE).max(Instant::now() + least);
+        let write = tokio::time::timeout_at(deadline, self.with_file(|file| file.write(checkpoints)));
         let written = write.await.unwrap_or_else(|late| Err(late.into()));
         match &written {
             Ok(saved) if *saved == shards => tracing::info!(shards, shared, "saved the directory"),

@@ -129,3 +129,19 @@ fn a_stop_writes_to_drives_that_have_just_refused_a_write() {
         Ok(())
     });
 }
+
+#[test]
+fn a_disk_that_has_just_hung_keeps_no_stop_past_its_time() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        sim.rest(3).await;
+        sim.set_all_drives(0, Some(DriveFault::Hung));
+        store_sessions(&sim, 0).await?;
+
+        let began = tokio::time::Instant::now();
+        sim.terminate(0).await?;
+
+        ensure!(began.elapsed().as_secs() < 25, "it took {:?}", began.elapsed());
+        Ok(())
+    });
+}
