@@ -1,17 +1,22 @@
-# Expired hosts held up aliases
+# Expired hosts hold up aliases
 
-**How it showed.** Four of seven hosts died, two seconds apart, and expired. Every move of an alias was then `Unconfirmed` until they were forgotten. Only the node's log named them.
+**How it showed.** Four of seven hosts died, two seconds apart, and expired. Every move of an alias was then `Unconfirmed` until they were forgotten.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** Expired hosts keep their [seats](new-hosts-confirm-a-former-alias.md), since they may only be cut off. The jury changed only at an expiry, so all that vanished within `expire_after` had seats in the same one.
+**Cause.** Expired hosts keep their [seats](new-hosts-confirm-a-former-alias.md), since they may only be cut off. The jury changes only at an expiry, so all that vanish within `expire_after` have seats in the same one.
 
-**Fix.** A host leaves the jury as soon as etcd shows it to be away: it owns no shard, or in a large cluster is marked as silent. The others take seats in the new jury, so each lost host is alone in its own. At least three stay. The seats make any such choice safe. The error names the hosts.
+**Fix.** None. The error now names the hosts to forget.
+ba0a31ae took a host off the jury as soon as it owned no shard, so that each lost host was alone in its own jury. It was taken back, with its story, after an independent tester (a model) had shown two faults in more ordinary use:
 
-**Test.** `hosts_that_fall_silent_one_by_one_and_expire_hold_up_no_move_and_confirm_nothing`.
+- Every takeover changed the jury, and a juror gives up its seat before it has the next. If etcd failed in between, no alias opened for the whole outage.
+- Drained hosts own no shard either. With two of five drained, the loss of two others held up every move.
 
-**Cost.** Once there is an alias, the jurors also take new seats when one of them loses or regains its shards.
+**Test.** `known_issues/expired-hosts-hold-up-aliases.py` is expected to fail. `a_death_makes_no_witness_give_up_its_seat` and `drained_hosts_count_among_those_that_know_of_a_move` guard against the two faults.
+
+**Cost.** None.
 
 **Wrong guesses.** That a refused port voids an expired host's seat. A firewall refuses too, and the hosts behind it would confirm the former version.
+That a juror could simply keep its former seat until it has the next. etcd has one seat for each node, so a move would not wait for the former jury.
 
-**Left,** as `known_issues/witnesses-lost-at-once-hold-up-aliases.py`: most of a jury that vanishes before the others have new seats. To the rest, that looks like a cut, behind which they go on confirming. To them it looks like a failed etcd and a few dead hosts. Only seats that lapse by a clock would end it, and aliases would then not open in a long outage of etcd.
+No choice of jury helps if most of it vanishes at one moment. To the rest, that looks like a cut, behind which they go on confirming. Only seats that lapse by a clock would end it, and aliases would then not open in a long outage of etcd.

@@ -1,6 +1,6 @@
 //! Confirms, while etcd is away, that an alias has not moved.
 //!
-//! The *jury* is a few members that every node picks alike. Silence alone takes nobody off it. A juror first takes a seat in
+//! The *jury* is a few members that every node picks alike. Silence takes nobody off it. A juror first takes a seat in
 //! etcd, then reads all models, and only then confirms anything. It does so again whenever the jury changes.
 //! A confirmation needs a majority of one jury. A move is acknowledged once no jury has a majority seated that has missed it.
 
@@ -13,7 +13,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::{Catalog, CatalogError, Jury};
 use tensorkeel_core::weights::{ModelName, VersionName};
-use tensorkeel_core::{Error, Member, Name, NodeId, Result};
+use tensorkeel_core::{Error, Name, NodeId, Result};
 use tensorkeel_transport::{Channel, Links};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
@@ -23,8 +23,6 @@ use crate::directory::{Directory, News};
 use crate::peer_calls::Calls;
 use crate::witnesses::{ANSWER_TIMEOUT, GRACE, PANEL};
 
-/// With so many, neither a move nor a confirmation depends on any one of them.
-const MIN_JURORS: usize = 3;
 const SEAT_RETRY: Duration = Duration::from_secs(1);
 const CONCURRENT_READS: usize = 16;
 
@@ -59,7 +57,7 @@ impl Juror {
         this.calls.serve(move |question, _| asked.clone().answer(question));
         let told = this.clone();
         this.directory.listen(move |news| {
-            if matches!(news, News::Members | News::Recheck(_)) {
+            if matches!(news, News::Members) {
                 told.is_due.notify_one();
             }
         });
@@ -84,19 +82,18 @@ impl Juror {
         let (mut informed, mut has_warned) = (BTreeSet::new(), false);
         loop {
             if let Ok(mut seats) = self.catalog.seats().await {
-                let panel = Jury::from_iter(self.lasting(|_| true).take(PANEL));
-                let asked =
-                    &Jury::from_iter(seats.keys().chain(&panel).copied().chain(self.jury())) - &informed;
+                let jury = self.jury();
+                let asked = &Jury::from_iter(seats.keys().chain(&jury).copied()) - &informed;
                 let is_known_to_most = |answers: &Answers| {
                     let has_read =
                         |it: &&NodeId| informed.contains(*it) || answers.get(it).is_some_and(Result::is_ok);
-                    panel.iter().filter(has_read).count() > panel.len() / 2
+                    jury.iter().filter(has_read).count() > jury.len() / 2
                 };
                 let answers = self.ask(&asked, Question::Read(name.clone()), is_known_to_most).await;
                 informed.extend(answers.into_iter().filter(|it| it.1.is_ok()).map(|it| it.0));
                 seats.retain(|node, _| !informed.contains(node));
                 if !has_majority(seats.values().map(|it| &it.jury))
-                    && panel.difference(&informed).count() <= panel.len() / 2
+                    && jury.difference(&informed).count() <= jury.len() / 2
                 {
                     return;
                 }
@@ -201,22 +198,11 @@ impl Juror {
         Ok(())
     }
 
-    /// Hosts that etcd's records show to be away only make up the least number. So those that vanish one after another
-    /// leave their seats in different juries, and are never most of one.
+    /// It has no host that has said that it goes, or that it may.
     fn jury(&self) -> Jury {
         let machine = self.directory.machine();
-        let topology = machine.topology();
-        let is_away = |it: &Member| !topology.is_owner(it.id) && (it.silent || !topology.is_large());
-        let mut jury = Jury::from_iter(self.lasting(|it| !is_away(it)).take(PANEL));
-        jury.extend(self.lasting(is_away).take(MIN_JURORS.saturating_sub(jury.len())));
-        jury
-    }
-
-    /// The members that are `wanted`, in order, but for those that have said that they go, or that they may.
-    fn lasting(&self, wanted: impl Fn(&Member) -> bool) -> impl Iterator<Item = NodeId> {
-        let machine = self.directory.machine();
         let members = machine.topology().members().filter(|it| !it.stopping && !it.ending && !it.transient);
-        Vec::from_iter(members.filter(|it| wanted(it)).map(|it| it.id)).into_iter()
+        Jury::from_iter(members.map(|it| it.id)).into_iter().take(PANEL).collect()
     }
 }
 

@@ -176,33 +176,41 @@ fn hosts_that_have_expired_behind_a_cut_hold_up_a_move_until_they_are_forgotten(
 }
 
 #[test]
-fn hosts_that_fall_silent_one_by_one_and_expire_hold_up_no_move_and_confirm_nothing() {
+fn drained_hosts_count_among_those_that_know_of_a_move() {
     story(async || {
-        let sim = Sim::start(Shape::in_memory(3).arg("--expire-after=40s")).await;
+        let sim = Sim::start(Shape::in_memory(5)).await;
         publish(&sim, 0, "1", "one").await?;
         publish(&sim, 0, "2", "two").await?;
-        for _ in 0..4 {
-            sim.add_host().await?;
-        }
-        sim.ready().await?;
-        sim.rest(10).await;
         sim.client(0).alias(MODEL, "live", Some("1")).await?;
-        let _open = sim.client(3).weights(MODEL, "live").await?;
-        for host in 3..7 {
-            sim.isolate(host);
-            sim.rest(5).await;
+        for host in [1, 2] {
+            sim.drain(host).await?;
         }
-        sim.rest(120).await;
-        assert_eq!(sim.catalog().departed().await?.len(), 4);
+        sim.rest(20).await;
+        (3..5).for_each(|host| sim.kill(host));
+        sim.rest(5).await;
 
         sim.client(0).alias(MODEL, "live", Some("2")).await?;
+        Ok(())
+    });
+}
 
-        sim.heal();
-        sim.partition(&[0, 1, 2], &[3, 4, 5, 6]);
-        (3..7).for_each(|host| sim.cut_off_etcd(host));
+#[test]
+fn a_death_makes_no_witness_give_up_its_seat() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5)).await;
+        publish(&sim, 0, "1", "one").await?;
+        sim.client(0).alias(MODEL, "live", Some("1")).await?;
+        sim.rest(5).await;
+        let juries =
+            async || Vec::from_iter(sim.catalog().seats().await.unwrap().into_values().map(|it| it.jury));
+        let before = juries().await;
+        assert_eq!(before.len(), 5);
+
+        sim.kill(4);
         sim.rest(10).await;
-        let loaded = load(&sim, 3, "live").await;
-        assert!(matches!(loaded, Err(Error::Unavailable(_))), "{loaded:?}");
+
+        // Between two seats a host confirms nothing, and etcd may fail just then.
+        assert_eq!(juries().await, before);
         Ok(())
     });
 }

@@ -1,9 +1,10 @@
-"""If four of seven hosts vanish at once, moves of aliases are `Unconfirmed` even after they have expired.
+"""After four of seven hosts have expired, every move of an alias is `Unconfirmed` until they are forgotten.
 
-The error names them, and forgetting one ends it. docs/turnover.md has hosts expire without an operator.
+`tensorkeel status` shows three healthy members and nobody else. The error names the hosts to forget.
+docs/turnover.md has hosts expire without an operator.
 
-Cause: they keep their seats in one jury (crates/catalog/src/seats.rs), since they may only be cut off
-together. See journal/bugs/expired-hosts-hold-up-aliases.md.
+Cause: `Catalog::read_seats` (crates/catalog/src/seats.rs) keeps an expired node's seat, and
+`Juror::announce_move` waits.
 
 In the control three die.
 """
@@ -11,8 +12,6 @@ In the control three die.
 # Seconds: 50
 # Needs: nothing
 
-import os
-import signal
 import time
 
 import tensorkeel as tk
@@ -21,7 +20,7 @@ from versions import noise
 
 
 def main():
-    with local_cluster(3, node_args=["--expire-after=6s", "--max-owners=3"]) as cluster:
+    with local_cluster(3, node_args=["--expire-after=6s", "--repair-after=2s"]) as cluster:
         client = cluster.connect(0)
         for version in ("v1", "v2"):
             client.publish("model", version, {"shard": noise(version, MIB)})
@@ -30,9 +29,8 @@ def main():
         client.alias("model", "live", "v1")
         time.sleep(3)
         for host in dead:
-            os.kill(cluster.pid(host), signal.SIGSTOP)
-        for host in dead:
             cluster.kill(host)
+            time.sleep(2)
         until(
             "they have expired", lambda: all(f"host-{it}" not in output_of(cluster, "status") for it in dead)
         )
