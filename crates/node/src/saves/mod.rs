@@ -205,7 +205,7 @@ impl Saves {
         self.models.disclaim(name, unused).await
     }
 
-    /// Undoes that for a version which turns out to be in use. [`Self::locate`] does so itself.
+    /// Undoes that for a version which turns out to be in use, or known here. [`Self::locate`] does so itself.
     pub(crate) async fn retract(&self, name: &ModelName, version: &VersionName) -> Result<()> {
         self.models.disclaimers.retract(name, version).await.map_err(models::failed)
     }

@@ -523,6 +523,8 @@ impl<'a> Publish<'a> {
         let saved = model.and_then(|model| model.resolve(&upload.version).cloned());
         let name = saved.clone().map(|saved| Matter::Name(saved, holders.iter().map(|it| it.id).collect()));
         self.saves.models.note_on_disk(name, Duration::MAX).await?;
+        // So that it opens here without etcd. After a failure, the lookup tries again.
+        drop(self.saves.retract(&upload.model, &upload.version).await);
         Ok(saved)
     }
 

@@ -362,6 +362,12 @@ impl Repairer {
             let reads =
                 stream::iter(names).map(|name| models.read(name)).buffered(CONCURRENT_PLACEMENT_GROUPS);
             reads.try_for_each(async |_| Ok(())).await?;
+            // These can now be opened from memory, and by then etcd may be away.
+            for upload in shipments.iter().flatten().map(|it| &it.upload) {
+                if upload.state == UploadState::Saved {
+                    self.saves.retract(&upload.model, &upload.version).await?;
+                }
+            }
             for (&id, shipment) in ids.iter().zip(shipments) {
                 match &shipment {
                     Some(shipment) => self.idle.note(shipment),

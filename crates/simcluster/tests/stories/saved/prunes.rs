@@ -300,3 +300,36 @@ fn a_host_does_not_disclaim_what_it_can_open_without_etcd() {
         Ok(())
     });
 }
+
+#[test]
+fn a_host_that_becomes_a_holder_of_what_it_has_disclaimed_opens_that_without_etcd() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--repair-after=30s")).await;
+        let (holders, others) = publish(&sim, 0, "0", "zero").await?;
+        publish(&sim, 0, "1", "one").await?;
+        let (dead, heir) = (*holders.iter().find(|&&host| host != 0).unwrap(), others[0]);
+        // It forgets what it may have published.
+        sim.restart(heir);
+        sim.ready().await?;
+        sim.kill(dead);
+        assert_eq!(prune(&sim, 0).await?, [""; 0]);
+        sim.rest(90).await;
+        assert!(!files_with(&sim, heir, "zero").is_empty());
+
+        sim.etcd().pause();
+        assert_eq!(load(&sim, heir, "0").await?, "zero");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_that_publishes_again_what_it_has_disclaimed_opens_that_without_etcd() {
+    story(async || {
+        let (sim, late) = with_a_spared_version().await?;
+        publish(&sim, late, "0", "0").await?;
+
+        sim.etcd().pause();
+        assert_eq!(load(&sim, late, "0").await?, "0");
+        Ok(())
+    });
+}
