@@ -11,6 +11,7 @@
 //! An open that has failed for only some may have been repeated by those, so the count then proves nothing.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
@@ -23,12 +24,16 @@ use super::bindings::{LAG, Second};
 
 /// How many rounds of a session are told apart, and how many handles in each. Any other handle is of the latest round.
 const MAX_HANDLES: usize = 64;
-/// How many rounds keep blocks that nobody holds.
+/// How many rounds keep blocks that nobody holds apart. Those of earlier ones are pooled.
 const MAX_FILLED: usize = 4;
+/// Stands for several versions, and so is the rival of each. No block has it, since it is even.
+const SEVERAL: NonZeroU64 = NonZeroU64::new(2).unwrap();
 
 pub(super) struct Rounds {
     /// The latest is the last.
     all: VecDeque<Round>,
+    /// What earlier rounds have given. A rank that is still in one of them keeps to all of it.
+    pool: Round,
     openers: Vec<Opener>,
     used: Second,
 }
@@ -42,7 +47,7 @@ pub(super) struct Reader {
     pub(super) is_by_keys: bool,
 }
 
-/// The hashes of a block's key and version.
+/// The hashes of a block's key and version. The latter is odd.
 #[derive(Clone, Copy)]
 pub(super) struct Block {
     pub(super) key: u32,
@@ -81,6 +86,8 @@ struct Round {
     /// and by position and key, what searches have. A turn searches where its session has another key.
     found: HashMap<(u32, u32), Given>,
     views: Vec<Viewed>,
+    /// Some of what it has given is in the pool.
+    is_pooled: bool,
 }
 
 struct Viewed {
@@ -100,7 +107,8 @@ struct Given {
 
 impl Rounds {
     pub(super) fn new(ranks: usize, now: Second) -> Self {
-        Self { all: [Round::default()].into(), openers: vec![Opener::default(); ranks], used: now }
+        let openers = vec![Opener::default(); ranks];
+        Self { all: [Round::default()].into(), pool: Round::default(), openers, used: now }
     }
 
     /// Notes that `rank` has asked for a handle.
@@ -108,7 +116,7 @@ impl Rounds {
         let (latest, first) = (self.all.back().expect("there is a round"), self.openers[0]);
         if self.openers.iter().all(|it| (it.opens, it.failures) == (first.opens, first.failures)) {
             self.all.push_back(Round { number: latest.number + 1, ..Round::default() });
-            self.trim();
+            self.trim(now);
         }
         let (opener, round) = (&mut self.openers[rank], self.all[self.all.len() - 1].number);
         *opener = Opener { opens: opener.opens + 1, round, epoch: None, ..*opener };
@@ -136,19 +144,20 @@ impl Rounds {
         let own = self.place_of(reader);
         // Only a handle tells for certain which round a turn is of.
         let possible = if reader.epoch.is_some() { own..own + 1 } else { 0..self.all.len() };
+        let pool = (reader.epoch.is_none() || self.all[own].is_pooled).then_some(&self.pool);
         let binds = |&(place, round): &(usize, &Round)| place != own && round.binds_others();
         let others = Vec::from_iter(self.all.iter().enumerate().filter(binds).map(|(_, round)| round));
         let is_allowed = |&(position, &block): &(u32, &Block)| {
             let covers = |view: &Viewed| view.positions.contains(&position);
             let forbids = |round: &Round| {
-                let stands = |given: Given| now < given.at + LAG || round.held().any(covers);
+                let stands = |given: Given| given.is_recent(now) || round.held().any(covers);
                 round.rivals(position, block, !reader.is_by_keys).any(stands)
             };
             let objects = |other: &&Round| {
                 other.rivals(position, block, false).next().is_some()
                     && other.held().any(|view| !view.is_settled && covers(view))
             };
-            !self.all.range(possible.clone()).any(forbids) && !others.iter().any(objects)
+            !self.all.range(possible.clone()).chain(pool).any(forbids) && !others.iter().any(objects)
         };
         let count = (from..u32::MAX).zip(blocks).take_while(is_allowed).count();
         self.used = now;
@@ -160,12 +169,13 @@ impl Rounds {
         let has_handle = |round: &Round| round.handles.iter().any(|it| it.0 == epoch);
         let Some(last) = self.all.iter().rposition(has_handle) else { return };
         for round in self.all.range_mut(..=last) {
+            round.views.iter_mut().for_each(|view| view.is_settled |= is_confirmed);
+            // A rank may yet resolve an earlier turn.
             if has_handle(round) {
                 round.keep_before(at);
-            }
-            if is_confirmed {
-                round.views.iter_mut().for_each(|view| view.is_settled = true);
-                round.forget_unless_held();
+                if is_confirmed && !round.is_held() {
+                    (round.listed, round.found, round.views, round.is_pooled) = Default::default();
+                }
             }
         }
         if is_confirmed && self.openers.iter().all(|it| it.epoch == Some(epoch)) {
@@ -180,7 +190,7 @@ impl Rounds {
 
     /// How many blocks it remembers.
     pub(super) fn size(&self) -> usize {
-        self.all.iter().map(Round::size).sum()
+        self.all.iter().chain([&self.pool]).map(Round::size).sum()
     }
 
     fn place_of(&mut self, Reader { rank, epoch, .. }: Reader) -> usize {
@@ -191,18 +201,32 @@ impl Rounds {
         };
         self.all.iter().rposition(is_own).unwrap_or_else(|| {
             let latest = self.all.len() - 1;
-            epoch.into_iter().for_each(|epoch| self.all[latest].add_handle(epoch, u64::MAX));
+            if let Some(epoch) = epoch {
+                self.all[latest].add_handle(epoch, u64::MAX);
+                self.all[latest].is_pooled = true;
+            }
             latest
         })
     }
 
-    fn trim(&mut self) {
+    fn trim(&mut self, now: Second) {
+        self.pool.found.retain(|_, given| given.is_recent(now));
         let filled = self.all.iter_mut().rev().filter(|round| round.size() > 0);
-        filled.skip(MAX_FILLED).for_each(Round::forget_unless_held);
+        filled
+            .skip(MAX_FILLED)
+            .filter(|round| !round.is_held())
+            .for_each(|round| self.pool.absorb(round, now));
         let surplus = self.all.len().saturating_sub(MAX_HANDLES);
         if let Some(first) = self.all.range(..surplus).position(|round| !round.binds_others()) {
+            self.pool.absorb(&mut self.all[first], now);
             self.all.remove(first);
         }
+    }
+}
+
+impl Given {
+    fn is_recent(self, now: Second) -> bool {
+        now < self.at + LAG
     }
 }
 
@@ -248,10 +272,21 @@ impl Round {
         self.views.iter_mut().for_each(|view| view.positions.end = view.positions.end.min(end));
     }
 
-    fn forget_unless_held(&mut self) {
-        if self.held().next().is_none() {
-            (self.listed, self.found, self.views) = Default::default();
-        }
+    /// Takes over what `other` has lately given. Where the two differ, all versions are missed.
+    fn absorb(&mut self, other: &mut Self, now: Second) {
+        let mut add = |position: u32, new: Given| {
+            let known = self.found.entry((position, new.key)).or_insert(new);
+            let version = if known.version == new.version { new.version } else { SEVERAL };
+            *known = Given { version, at: known.at.max(new.at), ..new };
+        };
+        let listed = (0..).zip(take(&mut other.listed)).filter_map(|(position, it)| Some((position, it?)));
+        let found = take(&mut other.found).into_iter().map(|((position, _), it)| (position, it));
+        listed.chain(found).filter(|(_, it)| it.is_recent(now)).for_each(|(position, it)| add(position, it));
+        (other.views, other.is_pooled) = (Vec::new(), true);
+    }
+
+    fn is_held(&self) -> bool {
+        self.held().next().is_some()
     }
 
     fn held(&self) -> impl Iterator<Item = &Viewed> {

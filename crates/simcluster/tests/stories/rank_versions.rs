@@ -251,6 +251,41 @@ fn a_turn_that_only_one_rank_continues_by_keys_puts_none_ahead_in_their_searches
 }
 
 #[test]
+fn later_turns_free_no_rank_of_the_versions_of_an_earlier_one() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let others = named("others", 0).await?;
+        for (first_in, resolves) in ["old", "chat"].into_iter().flat_map(|it| [(it, 0), (it, 6), (it, 70)]) {
+            let ranks = named(&format!("{first_in}-{resolves}"), 0).await?;
+            store(&others, first_in, 4, 40).await?;
+            // A turn holds what it has found by keys, so each is dropped once it has served.
+            let mut earlier = begin(&ranks).await?;
+            ensure!(lens(&context(&earlier.remove(0), false).await?) == [40; 4]);
+            for _ in 0..resolves {
+                ensure!(lens(&context(&begin(&ranks).await?[0], false).await?) == [40; 4]);
+            }
+            let later = begin(&ranks).await?;
+            try_join_all(later.iter().enumerate().map(|(rank, it)| it.append(0, parts(rank, 8..9, 40))))
+                .await?;
+            if first_in == "old" {
+                ensure!(lens(&context(&earlier.remove(0), false).await?) == [40; 4]);
+            }
+            others[0].free(first_in).await?;
+            store(&others, "new", 4, 48).await?;
+            for turn in earlier {
+                let found = lens(&context(&turn, false).await?);
+                ensure!(found.is_empty(), "{found:?} after {resolves} resolves in {first_in}");
+            }
+            for turn in &begin(&ranks).await? {
+                ensure!(lens(&context(turn, false).await?) == [48; 4]);
+            }
+            tokio::try_join!(others[0].free("chat"), others[0].free("new"))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn an_open_that_has_failed_for_all_ranks_costs_their_later_turns_nothing() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(1)).await;
