@@ -294,7 +294,7 @@ impl Sessions {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let mut listing = None;
+        let (mut listing, mut has_fetched) = (None, false);
         let attempt = async || {
             let (mut len, mut stale) = self.list_or_recall(session, &mut listing, deadline).await?;
             let (call, mut purpose) = (self.holdings.enter(session, len), purpose);
@@ -304,9 +304,14 @@ impl Sessions {
                 (len, stale) = self.list_or_recall(session, &mut listing, deadline).await?;
             }
             let gathered = self.holdings.gather(session, len, purpose);
+            has_fetched |=
+                gathered.parts.iter().any(|(_, bytes)| matches!(bytes, holdings::Bytes::Coming(_)));
             Ok((gathered.wait(session, len, deadline).await?, (len, stale)))
         };
         let (prefix, (len, stale)) = self.following_sources(session, deadline, attempt).await?;
+        if has_fetched {
+            self.holdings.changed(session);
+        }
         Ok(View { stale, ..self.pin(engine, session, prefix, len)? })
     }
 

@@ -182,6 +182,22 @@ fn a_read_counts_whether_or_not_the_session_lists_the_block() {
 }
 
 #[test]
+fn keys_find_what_a_read_has_fetched_once_its_home_is_dead() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        let ranks = named("engine", 0).await?;
+        store(&named("home", 1).await?, "chat", 4, 40).await?;
+        ensure!(sim.client(0).cache(NAMESPACE)?.read("chat").await?.len() == 4);
+        sim.kill(1);
+        sim.rest(2).await;
+        for cache in &ranks {
+            ensure!(lens([&cache.resolve(keys(0..4)).await?]) == [40; 4]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn what_a_rank_must_miss_is_not_shed() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(1)).await;
