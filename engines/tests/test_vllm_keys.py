@@ -7,12 +7,14 @@ import uuid
 from dataclasses import fields
 from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
+from weakref import WeakSet
 
 import pytest
 import torch
 import vllm.config
 from harness.models import TINY, TINY_RETRAINED
 from tensorkeel.engines.identity import LMCACHE_MARK
+from tensorkeel.engines.joined import Joined
 from tensorkeel.engines.vllm import layout, lmcache_salts, settings, stamps, variations
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 from tensorkeel.engines.vllm.finder import Finder
@@ -285,6 +287,23 @@ def test_a_decoders_rank_loads_what_its_turn_has_found_whatever_its_wait_has(awa
     finder = Finder(MagicMock(has_other_ranks=True), "", Groups(32), [0])
     finder._await_prefill = lambda *_: ["awaited"] * awaited
     context, prefix = MagicMock(gather=lambda _: ["turn's"] * 2), SimpleNamespace(blocks=[])
+    prefix.extend = prefix.blocks.extend
+
+    list(finder.find(context, MagicMock(handed_over=True, usable=3), prefix, MagicMock()))
+
+    assert prefix.blocks == ["turn's"] * 2
+
+
+def test_a_decoders_rank_releases_what_its_wait_has_pinned_before_its_turn():
+    finder, pinned = Finder(MagicMock(has_other_ranks=True), "", Groups(32), [0]), WeakSet()
+
+    def await_prefill(*_):
+        pinned.add(blocks := Joined())
+        return blocks
+
+    finder._await_prefill = await_prefill
+    context = MagicMock(gather=lambda _: [] if pinned else ["turn's"] * 2)
+    prefix = SimpleNamespace(blocks=[])
     prefix.extend = prefix.blocks.extend
 
     list(finder.find(context, MagicMock(handed_over=True, usable=3), prefix, MagicMock()))

@@ -52,9 +52,12 @@ class Finder:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
         # Opening a session would fence off the engine that is still writing it, so that comes second.
         if order.handed_over:
-            awaited, found = self._await_prefill(order, ended), context.gather(order.keys)
-            # The two may have different versions, and ranks would not all choose the same.
-            prefix.extend(found if self._layer.has_other_ranks else max(awaited, found, key=len))
+            awaited = self._await_prefill(order, ended)
+            if self._layer.has_other_ranks:
+                # The two may have different versions, and ranks would not all choose the same.
+                # What is pinned in vain would take the quota that the second needs.
+                awaited = Joined()
+            prefix.extend(max(awaited, context.gather(order.keys), key=len))
         else:
             may_offer, start = not order.pinned_only, time.monotonic()
             batches = context.stream(order.keys)
