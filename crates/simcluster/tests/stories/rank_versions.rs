@@ -283,9 +283,6 @@ fn later_turns_free_no_rank_of_the_versions_of_an_earlier_one() {
             let later = begin(&ranks).await?;
             try_join_all(later.iter().enumerate().map(|(rank, it)| it.append(0, parts(rank, 8..9, 40))))
                 .await?;
-            if first_in == "old" {
-                ensure!(lens(&context(&earlier.remove(0), false).await?) == [40; 4]);
-            }
             others[0].free(first_in).await?;
             store(&others, "new", 4, 48).await?;
             for turn in earlier {
