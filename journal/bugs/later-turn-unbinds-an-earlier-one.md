@@ -13,3 +13,5 @@
 **Cost.** A rank that is five turns behind, or whose turn has fallen back, misses a block of which those turns have lately had two versions. The pool has one entry for each position and key.
 
 **Wrong guesses.** That rounds alone already kept a turn to one version.
+
+**Left.** Only read: a confirmed append still clears its own round, also before its position. A rank that resolves that turn again, after the session was freed and the key stored anew, may get the new version.
