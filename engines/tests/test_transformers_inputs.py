@@ -390,6 +390,26 @@ def test_a_hybrids_checkpoint_is_computed_by_its_own_forward(hosts):
     assert [take_turn(it, tokens)[1] for it in hosts(Steered.from_pretrained(WINDOWED))] == [0, 96]
 
 
+class Noting(Gemma3ForCausalLM):
+    def forward(self, input_ids=None, attention_mask=None, position_ids=None, **options):
+        vars(self).setdefault(self.notes, []).append(input_ids.shape[-1])
+        return super().forward(input_ids, attention_mask, position_ids, **options)
+
+
+def test_a_collection_that_is_called_a_cache_ends_no_sharing(hosts):
+    model, tokens = Noting.from_pretrained(WINDOWED), prompt("memo", 100)
+    model.notes = "_cached"
+
+    assert [take_turn(it, tokens)[1] for it in hosts(model)] == [0, 96]
+
+
+def test_a_hybrid_that_changes_itself_during_a_restore_still_answers(hosts):
+    model = Noting.from_pretrained(WINDOWED)
+    model.notes = "lengths"
+
+    assert take_turn(hosts(model)[-1], prompt("notes", 100))[1] == 0
+
+
 def test_a_hybrids_checkpoint_takes_no_graph_of_a_compiled_forward(hosts):
     model, graphs = AutoModelForCausalLM.from_pretrained(WINDOWED), []
     model.forward = torch.compile(model.forward, backend=lambda graph, _: graphs.append(graph) or graph)

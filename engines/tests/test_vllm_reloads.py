@@ -80,7 +80,8 @@ def test_a_third_of_a_fused_tensor_is_missed(site):
     assert site.plain.generate(tokens, tokens=1).cached_tokens == 0
 
 
-def test_a_reload_that_goes_on_where_a_failed_one_has_stopped_is_not_trusted():
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_reload_that_goes_on_where_a_failed_one_has_stopped_is_not_trusted(ranks):
     # This model takes a second reload, as DeepSeek and GLM do. Llama refuses it.
     settings = {"architectures": ["MiniCPMForCausalLM"], "scale_emb": 1, "scale_depth": 2}
     files = {it.name: it.read_bytes() for it in TINY.iterdir() if it.suffix != ".safetensors"}
@@ -93,7 +94,7 @@ def test_a_reload_that_goes_on_where_a_failed_one_has_stopped_is_not_trusted():
         for version, tensors in {"1": old, "2": new | stray, "3": new}.items():
             client.publish("policy", version, tensors | files, timeout=300)
         first, bad, good = (checkout(client, "policy", version) for version in "123")
-        with running(Vllm(first, cluster.socket(0), flags)) as (engine,):
+        with running(Vllm(first, cluster.socket(0), [*flags, "--tensor-parallel-size", ranks])) as (engine,):
             with engine.paused():
                 with pytest.raises(HTTPError):
                     engine.reload(bad)
@@ -131,3 +132,7 @@ def test_an_engine_serves_and_shares_on_after_a_switch_that_cannot_be_made(ranks
 
             answer = engine.generate(tokens)
             assert (answer.tokens, answer.cached_tokens) == (expected, WHOLE)
+
+            with engine.paused():
+                engine.open("/collective_rpc", {"method": "reload_weights"}).close()
+            assert engine.generate(tokens).tokens == expected

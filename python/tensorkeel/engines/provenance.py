@@ -87,7 +87,7 @@ class Loads:
 
 
 def forget_given() -> None:
-    """The engine has loaded none of what our loader has given since its update began."""
+    """The engine's update has failed, so what our loader has given says nothing of its weights."""
     _given.clear()
 
 

@@ -177,6 +177,12 @@ class Turn:
             for layer in _full_layers(self.cache):
                 layer.update(next(tensors), next(tensors))
         self._checkpoint = self._take_checkpoint(tokens) if sessions.is_hybrid else []
+        if self._checkpoint:
+            # Its own `forward` may have changed the model, and `generate` would then refuse the cache.
+            changes.look()
+            if changes.doubt():
+                self._is_shared, self.cached_tokens = False, 0
+                self.cache = DynamicCache(config=sessions.model.config)
         self._inputs = Inputs(sessions.rules, self.cache, tokens[: self.cache.get_seq_length()])
 
     def save(self, tokens: Sequence[int]) -> bool:

@@ -27,6 +27,7 @@ _FOLDERS_CODE = "transformers_modules"
 _INCIDENTAL = re.compile(
     r"^_|cached|_token_id$|^output_|^(training|gradient_checkpointing|use_cache|return_dict)$"
 )
+_MEMO = re.compile(r"(^|_)(cache[ds]?|memo)(_|$)")
 # By these, `compressed_tensors` decides how a layer rounds.
 _ROUNDING = ("quantization_scheme", "quantization_status", "quantization_enabled")
 # What torch and transformers note on a module. It says where the model is from, or is watched elsewhere.
@@ -89,7 +90,7 @@ def modules_of(model: Any) -> str:
     for one in model.modules():
         kind: Any = type(one)
         if (package := package_of(kind.__module__)) == _FOLDERS_CODE:
-            found.append(_source(inspect.getmodule(kind) or kind))
+            found += [_source(inspect.getmodule(kind) or kind), _strings(one)]
         elif package not in LIBRARIES:
             found.append([kind.__module__, kind.__qualname__, _source(kind), _attributes(one)])
         elif "_orig_mod" not in one._modules:  # `torch.compile` adds that.
@@ -115,11 +116,17 @@ def _numbers(owner: Any) -> list[tuple[str, float]]:
     )
 
 
+def _strings(module: Any) -> dict[str, str]:
+    own = {name: it for name, it in vars(module).items() if name not in _BOOKKEEPING}
+    return {name: it for name, it in own.items() if isinstance(it, str) and not _INCIDENTAL.search(name)}
+
+
 def _attributes(module: Any) -> dict[str, object]:
     return {
         name: _contents(value)
         for name, value in vars(module).items()
         if name not in _BOOKKEEPING and isinstance(value, (*_PLAIN, *_COLLECTION, *_CODE, *_ARRAYS))
+        if not (isinstance(value, _COLLECTION) and _MEMO.search(name))
     }
 
 

@@ -7,9 +7,12 @@ from typing import Any
 
 import torch
 from vllm.distributed import get_pcp_group, get_pp_group, get_tp_group
+from vllm.logger import init_logger
 
 from tensorkeel.engines import provenance
 from tensorkeel.engines.tensors import failing_together
+
+logger = init_logger("vllm.tensorkeel")
 
 
 class Refused(RuntimeError):
@@ -23,13 +26,12 @@ def of_all_ranks() -> Iterator[None]:
         with failing_together(_gather):
             yield
     except Exception as error:
-        provenance.forget_given()
         raise Refused(f"tensorkeel: the engine keeps its weights: {error}") from error
 
 
 @cache
 def install() -> None:
-    """Only the last rank reports a refusal.
+    """Only the last rank reports that a reload has failed, on whichever.
 
     vLLM reads the ranks' answers up to the first failure, and would take the rest for those of its next call.
     """
@@ -39,13 +41,20 @@ def install() -> None:
 
     @wraps(reload)
     def reload_or_refuse(worker: Any, *arguments: Any, **options: Any) -> None:
+        model, ranks = worker.vllm_config.model_config, worker.vllm_config.parallel_config
+        source = model.model, model.model_weights, model.revision
         try:
-            reload(worker, *arguments, **options)
-        except Refused:
-            ranks = worker.vllm_config.parallel_config
+            with failing_together(_gather):
+                reload(worker, *arguments, **options)
+        except Exception as error:
+            provenance.forget_given()
+            if isinstance(error, Refused):
+                # A reload without a path reads from there.
+                model.model, model.model_weights, model.revision = source
             has_own_caller = ranks.distributed_executor_backend == "external_launcher"
             if has_own_caller or (ranks.rank + 1) % ranks.world_size == 0:
                 raise
+            logger.exception("tensorkeel: a reload has failed")
 
     Worker.reload_weights = reload_or_refuse
 
