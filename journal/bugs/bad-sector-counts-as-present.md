@@ -1,18 +1,13 @@
-# A fragment on a bad sector counted as present
+# A fragment on a bad sector counts as present (open)
 
-**How it showed.** One sector of a fragment gave EIO, and a read went around it. 25 s later `explain session` said that all four blocks would outlast a host. None did.
+**How it shows.** One sector of a fragment gave EIO, and a read went around it. 25 s later `explain session` said that all four blocks would outlast a host. None did.
 
 **Found by.** It was [an admitted fault](../admitted-faults.md). An independent tester (a model) showed it on real processes.
 
 **Cause.** An error erases nothing, and the probes that follow it read other records, which succeed.
 
-**Fix.** The holder reads the fragment again once its drive has done something else. If that fails too, it reports a loss and leaves the fragment out of surveys, so its group makes it again.
-Readers are still offered it, and it is erased only when its replacement has arrived.
+**Test.** `known_issues/bad-sector-counts-as-present.py`, which is expected to fail. A sector that can be read and has wrong bytes is made up for.
 
-**Test.** `a_fragment_on_a_bad_sector_stops_counting_and_is_replaced_but_not_after_an_error_that_passes`.
-
-**Cost.** A second read of each fragment that has failed one. Like any error, its failure keeps writes from that drive for some seconds.
-
-**Wrong guesses.** None. Erasing it at once would be simpler, but errors that pass could then take more fragments than there is parity.
-
-**Limits.** Nothing scrubs the cache, so a bad sector shows only when its fragment is read, as rot does.
+**Attempt.** 2adea745 counted a fragment as lost once two reads of it had failed, and had it made again. It was taken back, since an independent tester (a model) showed worse losses after errors that pass.
+The mark was never lifted, so a later drain erased intact fragments unread, and lost 10 of 60 sessions. And the old record was removed before a write that the drive's backoff then refused.
+A fix must read again before it trusts the mark, and write the new record first.

@@ -12,4 +12,4 @@
 
 **Cost.** A small read each second while a drive is in trouble. Each that fails adds to `errors`.
 
-**Limits.** It left out [idle drives](idle-drive-fails-unnoticed.md) and [bad sectors](bad-sector-counts-as-present.md).
+**Limits.** A drive that nobody reads or writes shows no error. A fragment on a bad sector of a drive that otherwise works still counts as present.

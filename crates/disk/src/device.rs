@@ -175,7 +175,7 @@ impl Device {
     /// Reads a page to see whether the drive works. That is no traffic: it is not counted, and waits for no turn.
     pub(crate) fn probe(&self, offset: u64) -> io::Result<Buffer> {
         let mut page = self.pool.take(PAGE);
-        let read = self.read_once(offset, &mut page);
+        let read = self.operate(|| self.file.file.read_exact_at(&mut page, offset));
         self.health.lock().probed(read.is_ok());
         read.map(|()| page)
     }
@@ -214,20 +214,12 @@ impl Device {
     ) -> io::Result<()> {
         for part in into.chunks_mut(self.operation_bytes()) {
             self.pass(part.len(), urgency);
-            self.read_once(offset, part)?;
+            self.operate(|| self.file.file.read_exact_at(part, offset))?;
             self.read_bytes.fetch_add(part.len() as u64, Relaxed);
             note(part.len());
             offset += part.len() as u64;
         }
         Ok(())
-    }
-
-    fn read_once(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        let (range, fault) = (offset..offset + into.len() as u64, *self.fault.lock());
-        self.operate(|| match fault {
-            Some(Fault::BadSector(at)) if range.contains(&at) => Err(Errno::IO.into()),
-            _ => self.file.file.read_exact_at(into, offset),
-        })
     }
 
     pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Buffer> {

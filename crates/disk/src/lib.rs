@@ -121,8 +121,6 @@ pub struct Usage {
 pub enum Fault {
     /// Every operation fails.
     Errors,
-    /// Reads that cover the byte at this offset of the file fail.
-    BadSector(u64),
     /// Writes fail as they do on a full file system.
     Full,
     /// The file system seems to have next to no free space, apart from the drive's own.

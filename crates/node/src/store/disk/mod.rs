@@ -651,9 +651,9 @@ impl Disks {
             self.holder.drives().inspect(|drives| drives.trim());
             self.exchange.buffers.trim();
             // That shows whether a drive gives only errors, and when it works again. One that hangs holds up no other.
-            if self.holder.needs_probe() {
+            if self.holder.drives().is_some_and(Drives::needs_probe) {
                 let holder = self.holder.clone();
-                drop(spawn_blocking(move || holder.probe()));
+                drop(spawn_blocking(move || holder.drives().map(Drives::probe)));
             }
         }
     }

@@ -7,7 +7,6 @@ mod quotas;
 mod room;
 #[cfg(test)]
 mod tests;
-mod unreadable;
 mod writes;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
@@ -27,7 +26,6 @@ use tokio::sync::Notify;
 use tracing::warn;
 
 use self::quotas::Quotas;
-use self::unreadable::Unreadable;
 use super::wire::Count;
 use crate::clock::Clock;
 
@@ -44,15 +42,13 @@ pub(super) struct Holder {
     /// Set once the files have been read, to nothing if they cannot be used or there are none.
     drives: OnceLock<Option<Drives>>,
     state: Mutex<State>,
-    /// It is locked after the state.
-    unreadable: Mutex<Unreadable>,
     writes: AtomicUsize,
     repairs: AtomicUsize,
     /// How often a write has evicted. It changes under the lock.
     evictions: AtomicU32,
     /// The size of the writes under way that evict nothing.
     arriving_bytes: AtomicU64,
-    /// How many fragments were rotten, or could not be read.
+    /// How many fragments were rotten, or could not be read for a drain.
     given_up: AtomicU32,
     /// The drives that work have had no room for a fragment of one that does not.
     is_short_of_drives: AtomicBool,
@@ -90,7 +86,6 @@ impl Holder {
             drive_count,
             drives,
             state,
-            unreadable: Mutex::default(),
             writes,
             repairs: AtomicUsize::new(0),
             evictions,
@@ -195,9 +190,7 @@ impl Holder {
     pub(super) fn change<T>(&self, change: impl FnOnce(&mut Inventory) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state.inventory);
-        let released = state.inventory.take_released();
-        released.iter().for_each(|id| self.unreadable.lock().forget(*id));
-        let mut records = Vec::from_iter(released.into_iter().map(record_id));
+        let mut records = Vec::from_iter(state.inventory.take_released().into_iter().map(record_id));
         records.extend(
             state.inventory.take_released_aliases().into_iter().map(|(id, stripe)| alias_id(id, stripe)),
         );
@@ -220,9 +213,7 @@ impl Holder {
             let is_stuck = || hung.is_some_and(|drives| drives.is_stuck(record_id(id)));
             match count {
                 Count::All => true,
-                Count::Working => {
-                    !is_stuck() && !self.unreadable.lock().contains(id) && state.inventory.has_for(id, stripe)
-                }
+                Count::Working => !is_stuck() && state.inventory.has_for(id, stripe),
                 Count::UnlessUsed(within) => {
                     !state.inventory.is_shared_and_used(self.clock.now(), id.chunk, within)
                 }
@@ -262,10 +253,6 @@ impl Holder {
         id: FragmentId,
         read: io::Result<Option<Contents>>,
     ) -> Option<Contents> {
-        match read {
-            Ok(_) => self.unreadable.lock().forget(id),
-            Err(_) => self.unreadable.lock().suspect(id),
-        }
         let contents = read.inspect_err(|error| warn!(%error, "cannot read a fragment")).ok()?;
         if contents.is_none() {
             self.change(|inventory| {
@@ -291,10 +278,7 @@ impl Holder {
 
     /// See [`Drives::read_start`]. It blocks.
     pub(super) fn read_start(&self, id: FragmentId, len: u32) -> Option<Contents> {
-        self.drives()?
-            .read_start(record_id(id), len)
-            .inspect_err(|_| self.unreadable.lock().suspect(id))
-            .ok()?
+        self.drives()?.read_start(record_id(id), len).ok()?
     }
 }
 

@@ -209,33 +209,6 @@ fn nothing_is_evicted_to_replace_a_fragment_on_a_failed_drive() {
 }
 
 #[test]
-fn a_fragment_on_a_bad_sector_stops_counting_and_is_replaced_but_not_after_an_error_that_passes() {
-    let put = put("agent", 0);
-    let (_dir, holder) = holder_of(&put);
-    let (drives, Stored { id, stripe, .. }) = (holder.drives().unwrap(), put.stored.clone());
-    let count = |count| holder.locate(stripe, &[id.chunk], count).fragments.len();
-    drives.inject(None, Some(Fault::Errors));
-    assert!(holder.read(id, Urgency::Turn).is_none());
-    holder.probe();
-    drives.inject(None, None);
-    holder.probe();
-    assert_eq!((count(Count::Working), holder.report().losses), (1, 0));
-
-    let mut sectors = (0..8 << 20).step_by(64 << 10).map(|at| Some(Fault::BadSector(at + 8192)));
-    let sector = sectors.find(|fault| {
-        drives.inject(None, *fault);
-        holder.read(id, Urgency::Turn).is_none()
-    });
-    holder.probe();
-    assert_eq!([Count::Working, Count::All].map(count), [0, 1]);
-    assert_ne!(holder.report().losses, 0, "its group is not told");
-
-    // That ends the drive's wait after its errors.
-    drives.inject(None, sector.unwrap());
-    assert!(takes_over(&holder, &put) && is_relied_on(&holder, &put));
-}
-
-#[test]
 fn no_copy_is_erased_for_one_on_a_drive_that_fails() {
     let put = put("agent", 0);
     let (_dir, holder) = holder_of(&put);

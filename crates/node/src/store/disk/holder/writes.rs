@@ -32,7 +32,6 @@ impl Holder {
         if replaces && bytes.sum::<u64>() + drives.usage().capacity_bytes / HEADROOM > drives.usable_bytes() {
             return self.lack_drives();
         }
-        puts.iter().for_each(|put| self.make_way_for(drives, put.stored.id));
         let is_present = |put: &Put| drives.len_of(record_id(put.stored.id)).is_some();
         // A copy that is here already may be rotten, and is then replaced. The read also clears an idle drive of doubt.
         let is_readable = |put: &Put| self.read(put.stored.id, urgency).is_some() || !is_present(put);
@@ -72,7 +71,7 @@ impl Holder {
             state.inventory.claim(now, &[put.stored.id.chunk], put.claim);
         }
         drop(state);
-        let absent = Vec::from_iter(puts.iter().filter(|put| !is_present(put)));
+        let has_news = !puts.iter().all(is_present);
 
         let labels =
             Vec::from_iter(puts.iter().zip(ages).map(|(put, age)| Label::Fragment(label(put)).encode(age)));
@@ -86,7 +85,7 @@ impl Holder {
 
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
-        if written.is_ok() && !absent.is_empty() {
+        if written.is_ok() && has_news {
             let bytes = puts.iter().map(|it| u64::from(it.stored.bytes)).sum();
             if puts.iter().any(|put| put.claim.idle.is_some_and(|it| it != Claim::NO_USE)) {
                 state.last_repair = self.clock.now();
@@ -95,9 +94,6 @@ impl Holder {
             }
             state.last_write_bytes = bytes;
             state.note_write(self.clock.now(), self.clock.now().since(now));
-        }
-        for put in absent.into_iter().filter(|put| is_present(put)) {
-            self.unreadable.lock().forget(put.stored.id);
         }
         let mut is_overtaken = false;
         for Put { stored, claim } in puts.iter().filter(|put| is_present(put)) {
