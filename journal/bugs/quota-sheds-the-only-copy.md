@@ -1,13 +1,16 @@
-# A quota sheds a standby that is the only copy
+# Quota sheds the only copy
 
-**How it showed.** After a host's crash, a tenant within its quota lost sessions that had survived as standbys, while later ones were kept twice.
+**How it showed.** After a crash, a tenant's quota evicts standbys that are only copies before duplicates.
 
 **Found by.** An independent tester (a model).
 
-**Cause.** A standby still counted as a spare once its home was dead, and the oldest spares go first.
+**Cause.** The script's first lines have it. It probably came with the [new rule for quotas](standbys-evict-a-tenants-sessions.md); the earlier build was not run.
 
-**Fix.** A node answers for a tenant's standby whose home is down, as for a session of its own. It asks the directory first, since the session may have moved. That ends when the home is back or the session has another.
+**Fix.** None is kept. 047a6ea6 counted a standby whose home is down as an only copy. It was taken back, since an independent tester (a model) showed that a tenant within its quota then lost new sessions.
+Nothing told such a standby that its session had a home again, so it counted twice. And a prompt that forks share counted on every standby's host.
 
-**Test.** `standbys_that_have_outlived_their_home_are_no_spares_to_a_quota` in `crates/simcluster/tests/stories/shares.rs`.
+**Test.** `known_issues/quota-sheds-the-only-copy.py` is expected to fail.
 
-**Cost.** One read of the directory for each such standby.
+**Cost.** None.
+
+**Wrong guesses.** None.

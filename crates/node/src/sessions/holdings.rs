@@ -46,8 +46,6 @@ pub(crate) struct Holdings {
     pub(super) change: Notify,
     /// The spares that are kept on purpose, and not just left over.
     replicas: RefCell<HashSet<SessionId>>,
-    /// Those of tenants whose homes are down. This node answers for them, or a quota would evict them before duplicates.
-    orphans: RefCell<HashSet<SessionId>>,
     users: RefCell<HashMap<SessionId, Users>>,
     /// The chunks that chains list although their keys have been stored again, with their indices.
     pub(super) given_up: RefCell<HashMap<SessionId, HashSet<Listed>>>,
@@ -119,7 +117,6 @@ impl Holdings {
             watcher,
             change,
             replicas,
-            orphans: RefCell::default(),
             users,
             given_up,
             linked,
@@ -410,17 +407,6 @@ impl Holdings {
         }
     }
 
-    /// Says whether the home of a tenant's `session` is down.
-    pub(super) fn set_orphan(&self, session: &SessionId, is_orphan: bool) {
-        let has_changed = match is_orphan {
-            true => self.orphans.borrow_mut().insert(session.clone()),
-            false => self.orphans.borrow_mut().remove(session),
-        };
-        if has_changed {
-            self.with_copy(session, |copy| self.classify(session, copy));
-        }
-    }
-
     pub(super) fn is_given_up(&self, chain: &SessionId, index: usize, chunk: &ChunkRef) -> bool {
         self.given_up.borrow().get(chain).is_some_and(|all| all.contains(&(index, chunk.id)))
     }
@@ -465,7 +451,6 @@ impl Holdings {
 
     fn class(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> Class {
         match (copy.role(), copy.retention()) {
-            (Role::Spare, _) if self.orphans.borrow().contains(session) => Class::Primary,
             (Role::Spare, _) if self.replicas.borrow().contains(session) => Class::Replica,
             (Role::Spare, _) => Class::Spare,
             (_, Retention::Pinned) => Class::Pinned,

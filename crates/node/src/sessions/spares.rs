@@ -3,12 +3,11 @@
 //! An append only counts its bytes here, and sends an offer for each megabyte or more. No turn waits for an answer.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{Error, NodeId, SessionId};
+use tensorkeel_core::{NodeId, SessionId};
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::spares::{Holding, Offer, Placement, Replication, TopUp, candidates};
 use tensorkeel_transport::{Channel, Down, Links};
@@ -39,8 +38,6 @@ pub(crate) struct Spares {
     tracked_limit: Cell<usize>,
     replication: RefCell<Replication>,
     round_is_due: Cell<bool>,
-    /// Tenants' sessions whose homes seem down, and about which the directory has been asked or is about to be.
-    suspects: RefCell<BTreeSet<SessionId>>,
     /// Finding them takes a pass over all members, so they are kept until the topology changes.
     candidates: RefCell<Option<Rc<[NodeId]>>>,
 }
@@ -64,20 +61,12 @@ impl Spares {
             placement: RefCell::default(),
             tracked_limit: Cell::new(MIN_TRACKED_SESSIONS),
             round_is_due: Cell::new(false),
-            suspects: RefCell::default(),
             candidates: RefCell::default(),
         });
         let spares = this.clone();
         this.sessions.directory.listen(move |news| {
-            let is_due = match news {
-                News::Notice(notice) => spares.acquit(&notice.session),
-                _ => {
-                    spares.candidates.take();
-                    !spares.replication.borrow().is_empty()
-                }
-            };
-            if is_due {
-                spares.call_round();
+            if !matches!(news, News::Notice(_)) {
+                spares.candidates.take();
             }
         });
         let spares = this.clone();
@@ -187,62 +176,22 @@ impl Spares {
     }
 
     fn round(self: &Rc<Self>) {
-        let holdings = &self.sessions.holdings;
+        let Sessions { holdings, directory, .. } = &*self.sessions;
         let (store, now) = (&holdings.store, self.sessions.now());
         let slack_bytes = store.memory().arena().usage().capacity_bytes / SLACK_DIVISOR;
         let idle_bytes = store.available_bytes().saturating_sub(store.memory().replica_bytes() + slack_bytes);
-        let seems_down = |home| self.seems_down(home);
+        let seems_down = |home: NodeId| {
+            let directory = directory.machine();
+            directory.topology().is_deposed(home) || directory.topology().is_proved_dead(home)
+        };
         let plan = self.replication.borrow_mut().plan(now, idle_bytes, |it| self.holding(it), seems_down);
         plan.ended.iter().for_each(|session| holdings.set_replica(session, false));
-        let (of_tenants, others): (BTreeSet<_>, _) =
-            plan.orphans.into_iter().partition(|it| it.namespace.tenant().is_some());
-        others.iter().for_each(|session| holdings.refresh(session, usize::MAX));
-        let before = self.suspects.replace(of_tenants.clone());
-        before.difference(&of_tenants).for_each(|session| holdings.set_orphan(session, false));
-        let new = Vec::from_iter(of_tenants.difference(&before).cloned());
-        if !new.is_empty() {
-            spawn_local(self.clone().find_orphans(new));
-        }
+        plan.orphans.iter().for_each(|session| holdings.refresh(session, usize::MAX));
         plan.decline.into_iter().for_each(|(home, session)| self.decline(home, session));
         plan.top_ups.into_iter().for_each(|top_up| drop(spawn_local(self.clone().top_up(top_up))));
         if plan.is_throttled {
             self.call_round();
         }
-    }
-
-    fn seems_down(&self, home: NodeId) -> bool {
-        let directory = self.sessions.directory.machine();
-        directory.topology().is_deposed(home) || directory.topology().is_proved_dead(home)
-    }
-
-    /// A session may have moved since its last offer, so only the directory knows whether its home is down.
-    async fn find_orphans(self: Rc<Self>, suspects: Vec<SessionId>) {
-        let (holdings, mut suspects) = (&self.sessions.holdings, VecDeque::from(suspects));
-        while let Some(session) = suspects.pop_front() {
-            let record = self.sessions.peek_record(&session, Instant::now() + LIST_TIMEOUT).await;
-            match record {
-                _ if !self.suspects.borrow().contains(&session) => {}
-                Ok(record) if self.seems_down(record.home) => {
-                    holdings.set_orphan(&session, true);
-                    holdings.refresh(&session, usize::MAX);
-                }
-                Ok(record) => {
-                    self.replication.borrow_mut().moved(&session, record.home);
-                    self.acquit(&session);
-                }
-                Err(Error::Miss(_)) => {}
-                Err(_) => {
-                    suspects.push_back(session);
-                    sleep(ROUND).await;
-                }
-            }
-        }
-    }
-
-    /// `session` may have another home now. Returns whether its last one seemed down.
-    fn acquit(&self, session: &SessionId) -> bool {
-        self.sessions.holdings.set_orphan(session, false);
-        self.suspects.borrow_mut().remove(session)
     }
 
     async fn top_up(self: Rc<Self>, top_up: TopUp) {

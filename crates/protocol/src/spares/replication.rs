@@ -98,11 +98,6 @@ impl Replication {
         standby || before.is_some()
     }
 
-    /// The directory says that `session` is at `home` now, which has made no offer.
-    pub fn moved(&mut self, session: &SessionId, home: NodeId) {
-        self.sessions.get_mut(session).into_iter().for_each(|accepted| accepted.home = home);
-    }
-
     /// Spends `idle_bytes` of memory. `holding` gives `None` for a session that is at home here.
     pub fn plan(
         &mut self,

@@ -381,33 +381,6 @@ fn what_is_cut_narrower_for_want_of_a_holder_counts_against_a_disk_quota() {
 }
 
 #[test]
-fn standbys_that_have_outlived_their_home_are_no_spares_to_a_quota() {
-    story(async || {
-        let sim = Sim::start(Shape { memory_bytes: 32 << 20, ..Shape::in_memory(4) }).await;
-        let acme = limit(&sim, 0, 14 * 16).await?;
-        for at in 0..12 {
-            if at == 5 {
-                assert_eq!(held_blocks(&sim).await?, 10 * 16);
-                sim.kill(3);
-                sim.rest(6).await;
-            }
-            let cache = sim.cache(if at < 5 { 3 } else { at as usize % 3 }).for_tenant("acme")?;
-            sim.eventually(async || Ok(append(&cache, &at.to_string(), 16 * at..16 * at + 16).await?))
-                .await?;
-            sim.rest(3).await;
-        }
-
-        sim.rest(20).await;
-        assert!(held_blocks(&sim).await? <= 14 * 16);
-        limit(&sim, 0, 1000).await?;
-        for at in 0..12 {
-            assert_eq!(acme.read(&at.to_string()).await?.len(), 16, "{at}");
-        }
-        Ok(())
-    });
-}
-
-#[test]
 fn reads_by_keys_on_other_hosts_cost_a_tenant_within_its_quota_nothing() {
     story(async || {
         let sim = Sim::start(Shape { memory_bytes: 32 << 20, ..Shape::in_memory(4) }).await;
