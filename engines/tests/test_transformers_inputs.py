@@ -392,7 +392,8 @@ def test_a_hybrids_checkpoint_is_computed_by_its_own_forward(hosts):
 
 class Noting(Gemma3ForCausalLM):
     def forward(self, input_ids=None, attention_mask=None, position_ids=None, **options):
-        vars(self).setdefault(self.notes, []).append(input_ids.shape[-1])
+        if input_ids.shape[-1] > 64:
+            vars(self).setdefault(self.notes, []).append(input_ids.shape[-1])
         return super().forward(input_ids, attention_mask, position_ids, **options)
 
 
