@@ -5,8 +5,8 @@ Each is described as it was then, and some rows overlap.
 
 | state | means | rows |
 |---|---|---|
-| fixed | The commit with that subject has the fix and its test | 38 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 57 |
+| fixed | The commit with that subject has the fix and its test | 37 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 58 |
 | no bug | It did not happen in a real try, or breaks no promise | 66 |
 | not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 31 |
 

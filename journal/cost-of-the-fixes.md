@@ -35,3 +35,19 @@ These are the first 35 s of `workday --seed 7321 --shrink 4`, three runs each wi
 | median in ms | 2.11, 2.19, 2.25 | 2.38, 2.33, 2.27 |
 
 So the median is about 7% slower, and the tail is as it was. The replayer does not hash its hits, so that cost is not in these figures.
+
+The fixes after ef8d495c are not in them either. Their files state these costs, none of which is a measurement:
+
+| who | cost |
+|---|---|
+| An engine with several ranks | [No hits for 15 s](bugs/restart-mixes-a-held-version.md) from the end of its node, as at a restart |
+| Ranks that only read | They [send all keys of the prompt](bugs/reading-ranks-mix-versions.md), and may fetch the session twice where the host keeps no spare copy |
+| A rank that is five turns behind, or whose turn has fallen back | It [misses blocks](bugs/later-turn-unbinds-an-earlier-one.md) that have lately had two versions |
+| A cluster of two hosts | After one dies, [turns miss put blocks](bugs/lone-host-serves-dropped-blocks-unmarked.md) until the survivor has every shard, which needs etcd. They can also miss them during a cut |
+| A tenant at or near its quota | It [fetches a popular prompt again and again](bugs/reads-by-keys-evict-a-tenants-puts.md), and beside a move can [lose spares that would have fitted](bugs/wandering-turns-exceed-a-tenants-quota.md) |
+| Whoever abandons forks without an append or a lifetime | They [can fill a shard](bugs/snapshots-freed-in-crowded-shard.md), whose writes are then `Full` |
+| A publish of tensors that are mapped from files | [Memory for a copy](bugs/publish-saves-the-next-step.md) |
+| A switch of vLLM | It [no longer loads while it fetches](bugs/vllm-dies-after-a-switch-without-its-node.md) |
+| A transformers class of one's own | No sharing if it [keeps a growing list](bugs/strings-and-lists-share-a-namespace.md) or [does not name the mask](bugs/prompt-is-fed-twice-without-a-mask.md), nor [across versions of Python](bugs/function-attribute-shares-a-namespace.md) if it keeps a function |
+| A stopping node | It [can wait until its deadline](bugs/stop-skips-recovered-drives.md) for holders that have lately refused a write |
+| An idle drive | [A read of 4 KiB every 5 s](bugs/idle-drive-fails-unnoticed.md) |

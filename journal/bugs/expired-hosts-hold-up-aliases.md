@@ -1,4 +1,4 @@
-# Expired hosts hold up aliases
+# Expired hosts hold up aliases (open)
 
 **How it showed.** Four of seven hosts died, two seconds apart, and expired. Every move of an alias was then `Unconfirmed` until they were forgotten.
 

@@ -12,3 +12,4 @@
 
 **Cost.** Each put takes one more round trip, and a message to each owner of its keys: about [126,000 a second](../chains.md#where-hints-are-kept) at Harbor. That was not measured.
 It waits 100 ms for a silent owner, and does not notice an overlap that only that owner knows of.
+`known_issues/free-takes-a-put-that-was-overlapped.py` shows what a free then takes, and is expected to fail.

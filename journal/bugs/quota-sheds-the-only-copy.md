@@ -1,4 +1,4 @@
-# Quota sheds the only copy
+# Quota sheds the only copy (open)
 
 **How it showed.** After a crash, a tenant's quota evicts standbys that are only copies before duplicates.
 
