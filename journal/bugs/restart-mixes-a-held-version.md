@@ -10,7 +10,7 @@
 
 **Test.** `a_restart_of_their_node_between_the_ranks_calls_mixes_no_versions`, which failed before.
 
-**Cost.** An engine with several ranks has no hits for 15 s from the end of its node, and computes those prompts again.
+**Cost.** An engine with several ranks has no hits for 15 s from the end of its node, and computes those prompts again. That holds for a planned restart too, and the outside checker counts those misses as violations in its profile `ranks`.
 
 **What is left.** `known_issues/restart-forgets-a-long-held-view.py`: a view that is held for longer, or a rank that had no connection to lose. Only the holder knows of that view. It would have to reconnect by itself and tell the node's next life, and since it may be paused, the others would have to miss until every rank has reported. That takes a new message, and was not built.
 
