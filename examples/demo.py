@@ -8,6 +8,7 @@ import socket
 import statistics
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import tensorkeel as tk
@@ -152,15 +153,21 @@ def stay_up(cluster: tk.LocalCluster, caches: list[tk.Cache], agents: list[Agent
             agents[place] = Agent(f"agent-{number}")
 
 
-def free_address() -> str:
-    """Chosen here and not by the node, so that it stays the same when that is restarted."""
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+@contextlib.contextmanager
+def reserved_address() -> Iterator[str]:
+    """Held here, so that no other socket is given it before the node starts, or while that restarts."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{holder.getsockname()[1]}"
 
 
 def main() -> None:
     print(f"Starting etcd and {HOSTS} nodes", flush=True)
-    with tk.LocalCluster(hosts=HOSTS, memory=MEMORY_BYTES, disk="512MiB", http=free_address()) as cluster:
+    with (
+        reserved_address() as address,
+        tk.LocalCluster(hosts=HOSTS, memory=MEMORY_BYTES, disk="512MiB", http=address) as cluster,
+    ):
         print(f"The live page is at {cluster.connect(0).status()['url']}")
         caches = [cluster.connect(host).cache(NAMESPACE) for host in range(HOSTS)]
         agents = [Agent(f"agent-{i}") for i in range(8)]
