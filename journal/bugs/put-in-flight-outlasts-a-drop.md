@@ -2,6 +2,8 @@
 
 **How it shows.** An engine begins its puts while its host is cut off for 0.2 s, and is killed. The link is mended, and a drop of the namespace succeeds and names no host. Every host then serves the puts.
 
+**Found by.** Its author, by reading. A try on real processes then showed it.
+
 **Cause.** A drop is no fence, so a write that a node still retries lands after it.
 
 **Test.** `known_issues/put-in-flight-outlasts-a-drop.py`, which is expected to fail. Its control drops five seconds later.
