@@ -13,7 +13,7 @@ use crate::{Catalog, CatalogError, Result, Watermark};
 /// How many members own shards at most, unless the first node says otherwise: see `journal/choice-of-owners.md`.
 pub const DEFAULT_MAX_OWNERS: u32 = 128;
 /// Raised whenever an earlier release would misread a key or a record. It is the one mark that every release checks.
-pub(crate) const FORMAT: u16 = 2;
+pub(crate) const FORMAT: u16 = 3;
 /// In place of the format, while a restore is under way.
 pub(crate) const RESTORING: u16 = 0;
 /// How often a change to a member's record may lose a race before it gives up.
@@ -391,7 +391,7 @@ mod tests {
         };
 
         let refusal = read(FORMAT + 1).unwrap();
-        assert!(refusal.to_string().contains("format 3, but this version of tensorkeel reads up to 2"));
+        assert!(refusal.to_string().contains("format 4, but this version of tensorkeel reads up to 3"));
         assert!(!refusal.is_retryable() && read(RESTORING).unwrap().is_retryable());
     }
 

@@ -38,6 +38,6 @@ pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, To
 pub use tenant::{ByteHours, Tenant, TenantRules};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.
-pub const PROTOCOL_VERSION: u16 = 13;
+pub const PROTOCOL_VERSION: u16 = 14;
 /// The oldest version that this release also speaks. Clusters of an earlier one stop once to upgrade.
-pub const OLDEST_PROTOCOL_VERSION: u16 = 13;
+pub const OLDEST_PROTOCOL_VERSION: u16 = 14;

@@ -1,6 +1,6 @@
 //! The formats of what outlasts a process: plain numbers and strings, which share no type with the wire or the node.
 //!
-//! Formats 10 and 11 are Protocol Buffers, and grow by new fields. A field that has its default takes no bytes. A reader
+//! Formats from 10 on are Protocol Buffers, and grow by new fields. A field that has its default takes no bytes. A reader
 //! refuses whatever has a field that it does not know, since it cannot tell what ignoring that would lose.
 //! `CONTRIBUTING.md` has the rules for a change, and `journal/stored-formats.md` the reasons.
 
@@ -15,7 +15,7 @@ use std::{fs, io};
 use prost::Message;
 
 /// Raised to keep out earlier builds that would misread what this one stores: see [`mark_folder`].
-pub const FORMAT: u16 = 11;
+pub const FORMAT: u16 = 12;
 
 /// Why bytes whose checksum holds cannot be read. They are not damaged, so the reader must leave them alone.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

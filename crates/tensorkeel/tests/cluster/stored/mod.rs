@@ -432,8 +432,8 @@ async fn a_later_format_or_an_unreadable_directory_stops_the_node_before_it_chan
     let intact = fs::read(&file)?;
     let seal = |body: &[u8]| fs::write(&file, [MAGIC, &Digest::of(body).0, body].concat());
 
-    seal(&[1, 0, 0, 0, 12])?;
-    stored.is_refused(&["saved directory", "format 12", "reads up to 11"]).await?;
+    seal(&[1, 0, 0, 0, 13])?;
+    stored.is_refused(&["saved directory", "format 13", "reads up to 12"]).await?;
     // Its header has a field with the tag 15.
     seal(&[3, 0, 0, 0, 10, 15 << 3, 1])?;
     stored.is_refused(&["saved directory", "a later release"]).await?;
@@ -446,9 +446,9 @@ async fn a_later_format_or_an_unreadable_directory_stops_the_node_before_it_chan
     fs::remove_dir(&file)?;
     fs::write(&file, intact)?;
     for folder in [data_dir.clone(), data_dir.join("cache/tensorkeel-cache")] {
-        fs::write(folder.join("format-12"), "")?;
-        stored.is_refused(&[&folder.to_string_lossy(), "format 12"]).await?;
-        fs::remove_file(folder.join("format-12"))?;
+        fs::write(folder.join("format-13"), "")?;
+        stored.is_refused(&[&folder.to_string_lossy(), "format 13"]).await?;
+        fs::remove_file(folder.join("format-13"))?;
     }
 
     stored.start().await?;
@@ -490,11 +490,16 @@ async fn records(cluster: &Fixture, range: serde_json::Value) -> Result<Vec<(ser
     records.iter().map(read).collect()
 }
 
-/// Every earlier release refuses any format of etcd's records but 1, and that of protocol 10 a folder's later mark.
 #[tokio::test]
 async fn an_upgrade_waits_for_the_earlier_release_to_stop_and_then_shuts_it_out() -> Result<()> {
-    let stored = Stored::unpack(&Path::new(ARCHIVES).join("protocol-10.tar.gz")).await?;
-    let (cluster, mark) = (&stored.cluster, stored.cluster.data_dir(0)?.join("format-11"));
+    upgrade_waits_and_shuts_out("protocol-10.tar.gz", 1).await?;
+    upgrade_waits_and_shuts_out("format-11.tar.gz", 2).await
+}
+
+/// Every earlier release refuses a later format of etcd's records than its own, and from protocol 10 on a folder's later mark.
+async fn upgrade_waits_and_shuts_out(archive: &str, earlier_format: u8) -> Result<()> {
+    let stored = Stored::unpack(&Path::new(ARCHIVES).join(archive)).await?;
+    let (cluster, mark) = (&stored.cluster, stored.cluster.data_dir(0)?.join("format-12"));
     let format = async || anyhow::Ok(records(cluster, json!({ "key": FOUNDING })).await?[0].1[0]);
     let old_node = TcpListener::bind("127.0.0.1:0").await?;
     let catalog = Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?;
@@ -527,13 +532,13 @@ async fn an_upgrade_waits_for_the_earlier_release_to_stop_and_then_shuts_it_out(
         started = cluster.restart(0, Disk::Same) => panic!("it did not wait: {started:?}"),
         waiting = eventually("it waits", waits) => waiting?,
     }
-    assert_eq!((format().await?, mark.exists()), (1, false));
+    assert_eq!((format().await?, mark.exists()), (earlier_format, false));
 
     refuse_callers.abort();
     stored.start().await?;
     eventually("the folder is marked", async || Ok(mark.exists())).await?;
-    assert_eq!(format().await?, 2);
-    assert!(catalog.back_up().await?.encode().starts_with(b"tensorkeel catalog\n\x02\0"));
+    assert_eq!(format().await?, 3);
+    assert!(catalog.back_up().await?.encode().starts_with(b"tensorkeel catalog\n\x03\0"));
     stored.is_whole().await
 }
 
