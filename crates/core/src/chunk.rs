@@ -14,7 +14,7 @@ use crate::{BlockInfo, Digest, KeyHash, Version};
 
 /// The most blocks in a chunk.
 pub const MAX_CHUNK_BLOCKS: usize = 64;
-/// The most bytes in a chunk of more than one block. A truncate strands less than this.
+/// The most bytes in a chunk of more than one block.
 pub const MAX_CHUNK_BYTES: usize = 4 << 20;
 
 /// The identity of a chunk's contents.
@@ -145,17 +145,47 @@ impl Hash for ChunkRef {
     }
 }
 
-/// Cuts `blocks` into chunks. The same blocks always give the same chunks.
-pub fn split_into_chunks(mut blocks: &[BlockInfo]) -> impl Iterator<Item = &[BlockInfo]> {
-    std::iter::from_fn(move || {
-        let mut bytes = 0;
-        let fitting = blocks.iter().take(MAX_CHUNK_BLOCKS).take_while(|block| {
-            bytes += block.len as usize;
-            bytes <= MAX_CHUNK_BYTES
-        });
-        let count = fitting.count().max(1);
-        blocks.split_off(..count)
-    })
+/// The most bytes that a node puts into a new chunk of more than one block. A truncate strands less than this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ChunkSize(usize);
+
+impl ChunkSize {
+    /// The largest.
+    pub const MAX: Self = Self(MAX_CHUNK_BYTES);
+
+    /// `None` for zero, and beyond [`Self::MAX`].
+    pub fn new(bytes: u64) -> Option<Self> {
+        (1..=MAX_CHUNK_BYTES as u64).contains(&bytes).then_some(Self(bytes as usize))
+    }
+
+    /// What suits a node with so much memory, which it evicts and reserves by the chunk.
+    pub fn for_memory(bytes: u64) -> Self {
+        Self((bytes / 64).clamp(4 << 20, MAX_CHUNK_BYTES as u64) as usize)
+    }
+
+    /// As a number.
+    pub fn bytes(self) -> usize {
+        self.0
+    }
+
+    /// Cuts `blocks` into chunks. The same blocks always give the same chunks.
+    pub fn split(self, mut blocks: &[BlockInfo]) -> impl Iterator<Item = &[BlockInfo]> {
+        std::iter::from_fn(move || {
+            let mut bytes = 0;
+            let fitting = blocks.iter().take(MAX_CHUNK_BLOCKS).take_while(|block| {
+                bytes += block.len as usize;
+                bytes <= self.0
+            });
+            let count = fitting.count().max(1);
+            blocks.split_off(..count)
+        })
+    }
+
+    /// The same, where the last `state` blocks begin a chunk. The next turn can then replace them without cutting one.
+    pub fn split_before_state(self, blocks: &[BlockInfo], state: u32) -> impl Iterator<Item = &[BlockInfo]> {
+        let (blocks, state) = blocks.split_at(blocks.len().saturating_sub(state as usize));
+        self.split(blocks).chain(self.split(state))
+    }
 }
 
 #[cfg(test)]
@@ -166,7 +196,7 @@ mod tests {
     fn chunk_lengths(block_lens: &[usize]) -> Vec<usize> {
         let version = Version(Digest::of(b""));
         let block = |&len: &usize| BlockInfo { key: Key::new(b"k").unwrap(), len: len as u32, version };
-        split_into_chunks(&block_lens.iter().map(block).collect::<Vec<_>>()).map(<[_]>::len).collect()
+        ChunkSize::MAX.split(&block_lens.iter().map(block).collect::<Vec<_>>()).map(<[_]>::len).collect()
     }
 
     #[test]

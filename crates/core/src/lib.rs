@@ -24,7 +24,7 @@ mod tenant;
 pub mod weights;
 
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
-pub use chunk::{ChunkId, ChunkRef, Cut, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe, split_into_chunks};
+pub use chunk::{ChunkId, ChunkRef, ChunkSize, Cut, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe};
 pub use digest::Digest;
 pub use drive_group::DriveGroup;
 pub use error::{Error, Result};

@@ -19,9 +19,7 @@ use clap::Parser;
 use rand::RngCore;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{Domain, Socket, Type};
-use tensorkeel_core::{
-    BlockInfo, ClusterId, Incarnation, Key, Member, Name, Namespace, Version, split_into_chunks,
-};
+use tensorkeel_core::{BlockInfo, ChunkSize, ClusterId, Incarnation, Key, Member, Name, Namespace, Version};
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::store::peer::Fetcher;
 use tensorkeel_node::store::{Memory, Purpose, Want};
@@ -115,7 +113,8 @@ fn write_session(store: &Arena, namespace: &Namespace, options: &Options) -> Res
         let key = index.to_le_bytes().repeat(4);
         blocks.push(BlockInfo { key: Key::new(&key)?, len, version: Version::of(namespace, &key, data) });
     }
-    split_into_chunks(&blocks)
+    ChunkSize::MAX
+        .split(&blocks)
         .map(|chunk| Ok(draft.take_front(chunk.len()).seal(namespace, chunk)?))
         .collect()
 }

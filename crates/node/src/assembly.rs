@@ -98,7 +98,7 @@ async fn serve(
     let cards = Cards::open(&config);
     let arena =
         arena(config.memory_bytes, is_back, cards.clone()).map_err(NodeError::doing("allocate the arena"))?;
-    let memory = Memory::new(arena.clone(), config.release_wait);
+    let memory = Memory::with_chunk_size(config.chunk_size, arena.clone(), config.release_wait);
     let engines = config.socket.parent().map_or(Ok(()), std::fs::create_dir_all);
     let engines = engines
         .and_then(|()| Engines::bind(&config.socket, config.access, memory.clone()))

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tensorkeel_core::Name;
+use tensorkeel_core::{ChunkSize, Name};
 use tensorkeel_protocol::disk::Layout;
 use tensorkeel_transport::Packing;
 
@@ -48,6 +48,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The size of the arena.
     pub memory_bytes: u64,
+    /// How new blocks are grouped.
+    pub chunk_size: ChunkSize,
     /// The disk tier of the cache, if there is one.
     pub cache_disk: Option<CacheDisk>,
     /// The directories that are named for it, if there is none. They may have a file of an earlier life.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer};
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
-use tensorkeel_core::{Member, Name, parse_rate};
+use tensorkeel_core::{ChunkSize, Member, Name, parse_rate};
 use tensorkeel_transport::{MAX_RAILS, Packing};
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
@@ -21,6 +21,7 @@ use crate::store::Memory;
 
 /// The kernel's limit on the path of a Unix socket, less the suffix of the publishers' socket.
 const MAX_SOCKET_PATH_BYTES: usize = 103;
+const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
 
 /// Settings as they were given.
 #[derive(Debug, Clone, Default, clap::Args, Deserialize)]
@@ -59,6 +60,11 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub memory: Option<String>,
+    /// The most bytes of blocks that are kept, sent and evicted together. Equal blocks share their room only among nodes with the same size [default: 4MiB]
+    #[arg(help_heading = "The node")]
+    #[arg(long, env = "TENSORKEEL_CHUNK_SIZE", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub chunk_size: Option<String>,
     /// Where saved weights live, and the directory while the cluster is stopped [default: tensorkeel/NAME in /var/lib, or in ~/.local/share]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_DATA_DIR", value_name = "PATH")]
@@ -416,7 +422,11 @@ impl Settings {
             encrypt_payloads: setting!(encrypt_payloads, "true or false", parsed),
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir,
-            memory_bytes: memory.unwrap_or(1 << 30),
+            memory_bytes: memory.unwrap_or(DEFAULT_MEMORY_BYTES),
+            chunk_size: setting!(chunk_size, "a size from 1B to 32MiB", |text| ChunkSize::new(size(
+                text, 1
+            )?))
+            .unwrap_or(ChunkSize::for_memory(memory.unwrap_or(DEFAULT_MEMORY_BYTES))),
             idle_cache_dirs: if has_disk { Vec::new() } else { cache_disk.dirs.clone() },
             cache_disk: has_disk.then_some(cache_disk),
             cache_stripe: setting!(cache_stripe, "1 to 12, plus 0 to 4, such as 3+1 or 6+2", parsed),

@@ -11,7 +11,7 @@ use tensorkeel_core::engine::{
     DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Part, Payload, PinId, Request, Response, Span,
     View,
 };
-use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version, split_into_chunks};
+use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version};
 use tensorkeel_memory::{Chunk, Draft};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
@@ -266,7 +266,7 @@ impl Engine {
             .await
     }
 
-    /// Seals new blocks, cut by [`split_into_chunks`]. The last `state` of them begin a chunk.
+    /// Seals new blocks, cut into chunks. The last `state` of them begin a chunk.
     ///
     /// Inline bytes are checked against their versions. A draft's are too many for the control thread: the
     /// client hashed them where they lie, and each transfer and the scrubber do so again.
@@ -296,7 +296,7 @@ impl Engine {
         // The copies may have waited at the quota. From here on the blocks count as they are sealed.
         drop(allowance);
         chunks.extend(resident);
-        for blocks in split_before_state(rest, state) {
+        for blocks in self.memory.chunk_size().split_before_state(rest, state) {
             chunks.push(self.memory.seal(draft.take_front(blocks.len()), namespace, blocks).await?);
         }
         Ok(chunks)
@@ -315,7 +315,12 @@ impl Engine {
             let chunk = self.memory.kept(ChunkId::of(blocks.iter().map(|block| block.version)));
             chunk.filter(|chunk| chunk.is_laid_out_as(namespace, blocks)).ok_or_else(absent)
         };
-        let chunks = split_before_state(blocks, state).map(find).collect::<Result<Vec<_>>>()?;
+        let chunks = self
+            .memory
+            .chunk_size()
+            .split_before_state(blocks, state)
+            .map(find)
+            .collect::<Result<Vec<_>>>()?;
         // There is no second copy to compare with, so only this finds rot and false versions.
         let verify = async {
             for chunk in &chunks {
@@ -603,10 +608,4 @@ fn check_lens(lens: &[u32]) -> Result<()> {
         )));
     }
     lens.iter().try_for_each(|&len| BlockInfo::check_len(len as usize).map(drop))
-}
-
-/// The next turn can then replace the last `state` blocks without cutting a chunk.
-pub(crate) fn split_before_state(blocks: &[BlockInfo], state: u32) -> impl Iterator<Item = &[BlockInfo]> {
-    let (blocks, state) = blocks.split_at(blocks.len().saturating_sub(state as usize));
-    split_into_chunks(blocks).chain(split_into_chunks(state))
 }

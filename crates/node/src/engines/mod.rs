@@ -41,7 +41,6 @@ use tokio::time::{Instant, sleep};
 pub use self::access::Access;
 use self::account::{Accounts, Permit};
 pub use self::engine::Engine;
-pub(crate) use self::engine::split_before_state;
 pub(crate) use self::engine::{ViewCopy, Viewer, WeakView};
 pub(crate) use self::fate::FateReport;
 pub(crate) use self::feed::{Feed, Missed};

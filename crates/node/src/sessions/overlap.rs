@@ -7,7 +7,6 @@ use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::resident;
-use crate::engines::split_before_state;
 use crate::store::Cached;
 
 impl Sessions {
@@ -29,7 +28,8 @@ impl Sessions {
             let is_alike = |(new, held): &(&[BlockInfo], &Held<Cached>)| {
                 resident(held).is_some_and(|it| it.is_laid_out_as(&session.namespace, new))
             };
-            let alike = split_before_state(&blocks, state).zip(later).take_while(is_alike);
+            let alike =
+                memory.chunk_size().split_before_state(&blocks, state).zip(later).take_while(is_alike);
             let own_bytes: u64 = copy.chunks().iter().map(kept_bytes).sum();
             let bytes = own_bytes + blocks.iter().map(|it| u64::from(it.len)).sum::<u64>();
             let freed = later.iter().filter(|held| held.bytes.as_ref().is_some_and(Cached::is_sole_user));

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::LocalBoxFuture;
-use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId, Stripe};
+use tensorkeel_core::{ChunkId, ChunkSize, Error, Namespace, NodeId, Result, SessionId, Stripe};
 use tensorkeel_memory::{Arena, Draft, Extent, Full, footprint};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{Action, Allocator, Claim, EntryId, Figures, Residency};
@@ -49,6 +49,7 @@ thread_local! {
 /// A node's memory.
 pub struct Memory {
     arena: Arena,
+    chunk_size: ChunkSize,
     clock: Clock,
     residency: RefCell<Residency<ArenaAllocator, Content, Tag>>,
     entries: RefCell<HashMap<ChunkId, EntryId>>,
@@ -127,6 +128,10 @@ impl Memory {
 
     /// Manages `arena`.
     pub fn new(arena: Arena, release_wait: Duration) -> Rc<Self> {
+        Self::with_chunk_size(ChunkSize::for_memory(arena.usage().capacity_bytes), arena, release_wait)
+    }
+
+    pub(crate) fn with_chunk_size(chunk_size: ChunkSize, arena: Arena, release_wait: Duration) -> Rc<Self> {
         let released = Arc::new(Notify::new());
         let wake = released.clone();
         arena.on_release(move || {
@@ -140,6 +145,7 @@ impl Memory {
         let clock = Clock::start();
         Rc::new(Self {
             arena,
+            chunk_size,
             clock,
             residency,
             entries,
@@ -163,6 +169,11 @@ impl Memory {
             audit: OnceCell::new(),
             lister: OnceCell::new(),
         })
+    }
+
+    /// How new blocks are grouped.
+    pub(crate) fn chunk_size(&self) -> ChunkSize {
+        self.chunk_size
     }
 
     /// A reservation that may evict no only copy first awaits `audit` of its size, which may call [`Self::set_on_disk`].
