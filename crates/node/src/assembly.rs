@@ -34,7 +34,7 @@ use crate::steering::{Shutdown, Steered, Steering};
 use crate::store::{Memory, Store, Watches};
 use crate::turns::Turns;
 use crate::weights::Weights;
-use crate::{CacheDisk, Config, NodeError, membership, scrubber, witnesses};
+use crate::{Config, NodeError, membership, scrubber, witnesses};
 
 /// How often a stopping holder's calls make this node repeat its failed writes.
 const REPEAT_AT_STOP: std::time::Duration = std::time::Duration::from_secs(5);
@@ -109,8 +109,7 @@ async fn serve(
     let me = joined.member.id;
     tracing::info!(name = %config.name, id = ?me, address = joined.member.address, "joined");
     spawn_local(catalog.clone().keep_watermark(config.data_dir.clone()));
-    let limit_bytes = config.cache_disk.as_ref().map_or(0, CacheDisk::checkpoint_bytes);
-    let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key, limit_bytes);
+    let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key);
     let found = saved.checkpoints_for(&checkpoint_file);
     Roster::report(&config.data_dir, joined.cluster, &catalog).await?;
     let updates = membership::catch_up(&catalog, &joined).await?;
@@ -135,7 +134,8 @@ async fn serve(
         generation: joined.cluster.generation(),
     };
     let directory = Directory::start(settings, clock, links.clone(), catalog.clone());
-    let checkpoints = Checkpoints::start(directory.clone(), checkpoint_file, found);
+    let checkpoints =
+        Checkpoints::start(directory.clone(), checkpoint_file, found, config.cache_disk.is_some());
     let shutdown = Shutdown::start(links.clone(), directory.clone(), catalog.clone());
     spawn_local(witnesses::start(links.clone(), directory.clone(), catalog.clone()));
     let known = directory.clone();
@@ -164,7 +164,9 @@ async fn serve(
     let store = Store::start(&config, (&joined, &catalog), clock, &transport, directory.clone(), memory);
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let opening = store.clone();
-    spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));
+    if config.cache_disk.is_some() {
+        spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));
+    }
     let sessions = Sessions::start(me, clock, directory.clone(), store.clone(), links.clone());
     let moves = Moves::start(sessions.clone(), links.clone());
     let spares = Spares::start(&config, sessions.clone(), links.clone());

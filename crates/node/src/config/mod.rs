@@ -123,11 +123,6 @@ impl CacheDisk {
     pub(crate) fn key(&self) -> std::io::Result<Option<tensorkeel_disk::Key>> {
         self.key_file.as_deref().map(tensorkeel_disk::Key::read).transpose()
     }
-
-    /// The most that the saved directory may take, from a stop until the next start.
-    pub fn checkpoint_bytes(&self) -> u64 {
-        (self.capacity_bytes / 8).min(1 << 30)
-    }
 }
 
 /// The pace at which a node looks after saved weights. [`Settings`] describes each field.

@@ -28,7 +28,6 @@ const PREFIX_BYTES: usize = MAGIC.len() + size_of::<Digest>();
 pub(crate) struct CheckpointFile {
     path: PathBuf,
     header: Header,
-    limit_bytes: u64,
 }
 
 /// What an earlier life has left in a data directory.
@@ -73,35 +72,48 @@ impl SavedDirectory {
 }
 
 impl CheckpointFile {
-    pub(crate) fn new(data_dir: &Path, cluster: ClusterId, node: NodeKey, limit_bytes: u64) -> Self {
-        let header = Header { cluster: cluster.0, node: node.0 };
-        Self { path: data_dir.join(FILE_NAME), header, limit_bytes }
+    pub(crate) fn new(data_dir: &Path, cluster: ClusterId, node: NodeKey) -> Self {
+        Self { path: data_dir.join(FILE_NAME), header: Header { cluster: cluster.0, node: node.0 } }
     }
 
-    /// Replaces the file, atomically and durably. Returns how many of `checkpoints` were within the limit.
-    pub(crate) fn write(&self, mut checkpoints: Vec<Checkpoint>) -> io::Result<usize> {
+    /// How much `checkpoint` adds to the file.
+    pub(crate) fn bytes_of(checkpoint: &Checkpoint) -> u64 {
+        let mut body = Vec::new();
+        checkpoint.store(&mut body);
+        body.len() as u64
+    }
+
+    /// Replaces the file, atomically and durably. Returns how many of `checkpoints` the file system had room for.
+    pub(crate) fn write(&self, checkpoints: Vec<Checkpoint>) -> io::Result<usize> {
+        self.write_with(checkpoints, |body| self.write_draft(body))
+    }
+
+    fn write_with(
+        &self,
+        mut checkpoints: Vec<Checkpoint>,
+        write_draft: impl Fn(&mut Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<usize> {
         // If every node has room for those that it owned, no shard is lost.
         checkpoints.sort_by_key(|checkpoint| checkpoint.config.owner.key.0 != self.header.node);
-        let (mut body, mut count) = (self.header.write(), 0);
+        let (mut body, mut ends) = (self.header.write(), Vec::new());
         for checkpoint in &checkpoints {
-            let before = body.len();
             checkpoint.store(&mut body);
-            if (PREFIX_BYTES + body.len()) as u64 > self.limit_bytes {
-                body.truncate(before);
-            } else {
-                count += 1;
-            }
+            ends.push(body.len());
         }
-        match self.write_draft(&mut body) {
-            // The node stops before it has used up the last file, which still has the space.
-            Err(error)
-                if error.kind() == io::ErrorKind::StorageFull
-                    && held_bytes(&self.path) >= (PREFIX_BYTES + body.len()) as u64 =>
-            {
-                fs::rename(&self.path, self.draft())?;
-                self.write_draft(&mut body)?;
+        while let Err(error) = write_draft(&mut body) {
+            if error.kind() != io::ErrorKind::StorageFull {
+                return Err(error);
             }
-            written => written?,
+            // The node stops before it has used up the last file, which still has the space.
+            if held_bytes(&self.path) > held_bytes(&self.draft()) {
+                fs::rename(&self.path, self.draft())?;
+                continue;
+            }
+            // The draft has grown as far as it could.
+            let room = (fs::metadata(self.draft())?.len() as usize).saturating_sub(PREFIX_BYTES);
+            ends.pop();
+            ends.retain(|end| *end <= room);
+            body.truncate(*ends.last().ok_or(error)?);
         }
         // A last file that has not been used up may have the space. It becomes the draft.
         let exchange = || renameat_with(CWD, self.draft(), CWD, &self.path, RenameFlags::EXCHANGE).is_ok();
@@ -109,7 +121,7 @@ impl CheckpointFile {
             fs::rename(self.draft(), &self.path)?;
         }
         File::open(self.path.parent().expect("it is in the data directory"))?.sync_all()?;
-        Ok(count)
+        Ok(ends.len())
     }
 
     /// To make the draft shorter would give its space away, so the rest is filled with zeros.
@@ -122,9 +134,6 @@ impl CheckpointFile {
 
     /// As [`Self::remove`], but the space stays with the draft for the next write. Others would take it at once.
     pub(crate) fn recycle(&self) -> io::Result<()> {
-        if self.limit_bytes == 0 {
-            return self.remove();
-        }
         if held_bytes(&self.path) > held_bytes(&self.draft()) {
             fs::rename(&self.path, self.draft())?;
         }
@@ -134,31 +143,27 @@ impl CheckpointFile {
         file.sync_data()
     }
 
-    /// Sets the space for the next [`Self::write`] aside, or else half of what is free. Returns whether it has all.
-    pub(crate) fn reserve(&self) -> io::Result<bool> {
-        if self.limit_bytes == 0 {
-            return Ok(true);
-        }
+    /// Sets so much space aside for the next [`Self::write`], or else half of what is free. Returns whether it has all.
+    pub(crate) fn reserve(&self, wanted_bytes: u64) -> io::Result<bool> {
         let file = self.open_draft()?;
         let system = fstatvfs(&file)?;
         let room_bytes =
             system.f_bavail.saturating_mul(system.f_frsize).saturating_add(held_bytes(&self.draft()));
-        let bytes = if room_bytes >= self.limit_bytes { self.limit_bytes } else { room_bytes / 2 };
+        let bytes = if room_bytes >= wanted_bytes { wanted_bytes } else { room_bytes / 2 };
         if bytes > 0 {
             fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
         }
-        Ok(bytes == self.limit_bytes)
+        Ok(bytes == wanted_bytes)
     }
 
     /// Removes the file, and what a kill during a write may have left.
-    fn remove(&self) -> io::Result<()> {
+    pub(crate) fn remove(&self) -> io::Result<()> {
         remove_if_present(&self.draft()).and(remove_if_present(&self.path))
     }
 
     /// It keeps the space that it has, within its length and beyond.
     fn open_draft(&self) -> io::Result<File> {
-        let is_reserve =
-            |it: fs::Metadata| it.is_file() && it.len() <= self.limit_bytes && it.mode() & 0o777 == 0o600;
+        let is_reserve = |it: fs::Metadata| it.is_file() && it.mode() & 0o777 == 0o600;
         if !fs::symlink_metadata(self.draft()).is_ok_and(is_reserve) {
             remove_if_present(&self.draft())?;
         }
@@ -210,7 +215,7 @@ mod tests {
     #[test]
     fn a_file_is_private_and_any_flipped_bit_or_lost_end_makes_it_none() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        let (file, saved) = (CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX), vec![owned_by(ME); 2]);
+        let (file, saved) = (CheckpointFile::new(dir.path(), CLUSTER, ME), vec![owned_by(ME); 2]);
         file.write(saved.clone())?;
         assert_eq!((file.read(), fs::metadata(&file.path)?.permissions().mode() & 0o777), (saved, 0o600));
 
@@ -227,12 +232,12 @@ mod tests {
     #[test]
     fn the_file_of_another_node_or_cluster_or_from_before_a_restore_is_none() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX).write(vec![owned_by(ME)])?;
+        CheckpointFile::new(dir.path(), CLUSTER, ME).write(vec![owned_by(ME)])?;
 
         for (cluster, node) in
             [(CLUSTER, NodeKey(2)), (ClusterId::first(8), ME), (CLUSTER.in_generation(2), ME)]
         {
-            assert_eq!(CheckpointFile::new(dir.path(), cluster, node, u64::MAX).read(), []);
+            assert_eq!(CheckpointFile::new(dir.path(), cluster, node).read(), []);
         }
         Ok(())
     }
@@ -240,7 +245,7 @@ mod tests {
     #[test]
     fn what_a_killed_write_has_left_is_never_read_and_is_in_nobodys_way() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        let file = CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX);
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME);
         file.write(vec![owned_by(ME)])?;
         fs::write(file.draft(), MAGIC)?;
         assert_eq!(file.read().len(), 1);
@@ -257,8 +262,8 @@ mod tests {
     #[test]
     fn a_used_file_keeps_its_space_for_the_next_and_nothing_of_its_contents() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        let file = CheckpointFile::new(dir.path(), CLUSTER, ME, 1 << 20);
-        assert!(file.reserve()?);
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME);
+        assert!(file.reserve(1 << 20)?);
         let reserved = File::open(file.draft())?;
 
         for count in [300, 1, 0, 2, 301] {
@@ -276,8 +281,8 @@ mod tests {
     #[test]
     fn a_file_that_is_replaced_before_it_was_used_keeps_its_space_too() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        let file = CheckpointFile::new(dir.path(), CLUSTER, ME, 1 << 20);
-        assert!(file.reserve()?);
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME);
+        assert!(file.reserve(1 << 20)?);
         file.write(vec![owned_by(ME)])?;
 
         file.write(vec![owned_by(ME); 2])?;
@@ -289,15 +294,35 @@ mod tests {
     }
 
     #[test]
-    fn a_file_stays_within_its_limit_by_leaving_out_the_shards_of_other_owners() -> io::Result<()> {
+    fn a_file_outgrows_the_space_that_was_set_aside() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
-        let mut file = CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX);
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME);
+        assert!(file.reserve(4096)?);
+
+        assert_eq!(file.write(vec![owned_by(ME); 1000])?, 1000);
+
+        assert_eq!(file.read().len(), 1000);
+        assert!(fs::metadata(&file.path)?.len() > 1000 * CheckpointFile::bytes_of(&owned_by(ME)));
+        Ok(())
+    }
+
+    #[test]
+    fn on_a_full_file_system_the_shards_of_other_owners_are_left_out() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME);
         file.write(vec![owned_by(ME)])?;
-        file.limit_bytes = fs::metadata(&file.path)?.len();
+        let room = fs::metadata(&file.path)?.len() + 5;
+        let write_what_fits = |body: &mut Vec<u8>| {
+            file.write_draft(body)?;
+            file.open_draft()?.set_len(room)?;
+            (PREFIX_BYTES + body.len() <= room as usize)
+                .then_some(())
+                .ok_or(io::ErrorKind::StorageFull.into())
+        };
 
-        assert_eq!(file.write(vec![owned_by(NodeKey(2)), owned_by(ME)])?, 1);
+        assert_eq!(file.write_with(vec![owned_by(NodeKey(2)), owned_by(ME)], write_what_fits)?, 1);
 
-        assert_eq!((file.read(), fs::metadata(&file.path)?.len()), (vec![owned_by(ME)], file.limit_bytes));
+        assert_eq!(file.read(), [owned_by(ME)]);
         Ok(())
     }
 }

@@ -156,7 +156,7 @@ async fn the_directory_is_saved_into_space_that_was_set_aside_at_the_start() -> 
     let reserve = cluster.checkpoint_file(0)?.with_extension("new");
     for _ in 0..2 {
         let is_reserved = async || Ok(reserve.metadata().is_ok_and(|it| it.blocks() * 512 >= 4 << 20));
-        eventually("an eighth of the cache's size is set aside", is_reserved).await?;
+        eventually("the least space is set aside", is_reserved).await?;
         // While it is open, no other file can get its number.
         let reserved = std::fs::File::open(&reserve)?;
 
@@ -167,6 +167,28 @@ async fn the_directory_is_saved_into_space_that_was_set_aside_at_the_start() -> 
         assert!(saved.blocks() * 512 >= 4 << 20, "the space would be free for others until the next start");
         cluster.start_again().await?;
         assert_eq!(cluster.listing(0).await?, listing);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_directory_that_is_larger_than_the_drives_gets_its_space_and_is_saved_whole() -> Result<()> {
+    let cluster = Fixture::with(ClusterOptions { disk_bytes: 1 << 20, ..options(3) }).await?;
+    let names = Vec::from_iter((0..8000).map(|number| format!("{number:0>250}")));
+    for some in names.chunks(50) {
+        let append = async |name: &String| cluster.caches[0].open(name).await?.append(blocks(0..1, 8)).await;
+        try_join_all(some.iter().map(append)).await?;
+    }
+    let reserve = cluster.checkpoint_file(0)?.with_extension("new");
+    let has_grown = async || Ok(reserve.metadata().is_ok_and(|it| it.blocks() * 512 >= 8 << 20));
+    eventually("more space is set aside", has_grown).await?;
+
+    cluster.stop().await?;
+    cluster.start_again().await?;
+
+    let cache = cluster.cache(1).await?;
+    for name in names.iter().step_by(50) {
+        assert_eq!(cache.open(name).await?.len(), 1);
     }
     Ok(())
 }
