@@ -12,4 +12,4 @@
 
 **Cost.** Each put takes one more round trip, and a message to each owner of its keys: about [126,000 a second](../chains.md#where-hints-are-kept) at Harbor. That was not measured.
 It waits 100 ms for a silent owner, and does not notice an overlap that only that owner knows of.
-`known_issues/free-takes-a-put-that-was-overlapped.py` shows what a free then takes, and is expected to fail.
+Asking every owner proved too dear, and [the promise was withdrawn](../plain-puts.md): a free leaves the keys that another put has named, and no others.

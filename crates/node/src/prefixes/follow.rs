@@ -224,6 +224,11 @@ impl Search<'_> {
             .range(next..)
             .filter_map(|(_, listing)| listing.chain)
             .for_each(|chain| add(chain, None));
+        // A named session has led past the first key, at which a longer put may begin.
+        let memory = self.prefixes.store.memory();
+        let has_passed = || memory.find_key(&query.namespace, query.keys[0].as_bytes(), |_, _| 1).is_none();
+        let head = self.listings.get(&0).filter(|_| next > 0 && self.followed.rounds == 1 && has_passed());
+        head.and_then(|listing| listing.chain).into_iter().for_each(|it| add(it, Some((next as u32, next))));
         self.last_chain().into_iter().for_each(|chain| add(chain, None));
         leads
     }

@@ -4,17 +4,16 @@
 //! conversation that moves changes none. A wrong one costs a read of the directory, and a lost one a miss.
 //!
 //! The owner of a key's shard keeps its hints, so one lookup tells all about the key. This is that owner's side. Two
-//! shortcuts only make hints come sooner: a writer *announces* those of its put, and a node
+//! shortcuts only make hints come sooner: a writer *announces* the first key of its put, and a node
 //! that is asked to take a shard *copies* its hints first.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures::future::join_all;
 use smallvec::SmallVec;
 use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, ShardConfig, frame};
 use tensorkeel_memory::Chunk;
@@ -111,27 +110,26 @@ impl KeyIndex {
         drop(self.inbox.try_send(parcels));
     }
 
-    /// Returns once the owners have all the hints of a put, or after `limit`. It costs a message for each owner.
-    ///
-    /// Gives the other chains that they know to have some of its keys.
-    pub(super) async fn announce_keys(
-        &self,
-        namespace: &Namespace,
-        first: Place,
-        chunks: &[Chunk],
-        limit: Duration,
-    ) -> BTreeSet<KeyId> {
-        let hints = hints_of(namespace, first, chunks).flatten();
-        let by_owner = self.by_owner(hints.filter(|hint| !self.directory.is_down(hint.key.slot())));
-        let batches =
-            by_owner.iter().flat_map(|(owner, all)| all.chunks(MAX_BATCH).map(move |it| (*owner, it)));
-        let asked =
-            batches.map(|(owner, hints)| self.peers.ask(owner, Question::Announce(hints.to_vec()), limit));
-        let chains = join_all(asked).await.into_iter().flat_map(|answer| match answer {
+    /// Announces the first keys of a put's later chunks, without waiting. A host may have the first chunk through another chain.
+    pub(super) fn announce_chunks(&self, namespace: &Namespace, mut place: Place, chunks: &[Chunk]) {
+        for (before, chunk) in chunks.iter().zip(&chunks[1..]) {
+            place.position += before.len() as u32;
+            let key = Fingerprint::of(chunk.whole().first_key.within(namespace));
+            let owner = self.directory.machine().topology().shard_at(key.slot()).map(|shard| shard.owner);
+            owner
+                .into_iter()
+                .for_each(|it| self.peers.tell(it, Question::Announce(vec![Hint { key, place }])));
+        }
+    }
+
+    /// Tells the owner of a put's first key. Gives the other chains that it knows for that key, if it answers within `limit`.
+    pub(super) async fn announce(&self, hint: Hint, limit: Duration) -> Vec<KeyId> {
+        let owner = self.directory.machine().topology().shard_at(hint.key.slot()).map(|shard| shard.owner);
+        let Some(owner) = owner else { return Vec::new() };
+        match self.peers.ask(owner, Question::Announce(vec![hint]), limit).await {
             Ok(Answer::Overlapped(chains)) => chains,
             _ => Vec::new(),
-        });
-        chains.collect()
+        }
     }
 
     /// The owner's side of an announcement. Gives the other chains of these keys.
@@ -278,16 +276,6 @@ impl KeyIndex {
             }
         }
     }
-
-    fn by_owner(&self, hints: impl Iterator<Item = Hint>) -> BTreeMap<NodeId, Vec<Hint>> {
-        let (machine, mut by_owner) = (self.directory.machine(), BTreeMap::<_, Vec<_>>::new());
-        for hint in hints {
-            if let Some(shard) = machine.topology().shard_at(hint.key.slot()) {
-                by_owner.entry(shard.owner).or_default().push(hint);
-            }
-        }
-        by_owner
-    }
 }
 
 impl Copies {
@@ -310,21 +298,4 @@ impl Copies {
     fn covers(&self, key: KeyId) -> bool {
         self.0.borrow().iter().any(|(keys, _, until)| keys.contains(&key) && Instant::now() < *until)
     }
-}
-
-/// The hints of each of `chunks`, which stand in a row from `first` on.
-fn hints_of(
-    namespace: &Namespace,
-    first: Place,
-    chunks: &[Chunk],
-) -> impl Iterator<Item = impl Iterator<Item = Hint>> {
-    let mut end = first.position;
-    chunks.iter().map(move |chunk| {
-        let start = end;
-        end += chunk.len() as u32;
-        (start..).zip(chunk.keys_from(0)).map(move |(position, key)| Hint {
-            key: Fingerprint::of(KeyId::of(namespace, key)),
-            place: Place { position, ..first },
-        })
-    })
 }

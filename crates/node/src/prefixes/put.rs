@@ -16,7 +16,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
-use tensorkeel_protocol::state::{Anchor, Command, Place, PutFor, Verdict};
+use tensorkeel_protocol::state::{Anchor, Command, Fingerprint, Hint, Place, PutFor, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
@@ -28,11 +28,10 @@ use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
 use crate::store::Need;
 
-/// How long a put waits for the owners of its keys, and then for the shards of the puts that it has run into. An owner that
-/// is silent for longer loses its shards.
-const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The same for a put that was expected. Nearly all are, and few of them run into another.
-const EXPECTED_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a put waits for the owner of its first key.
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(20);
+/// And then for the shards of the puts that it has run into. An owner that is silent for longer loses its shards.
+const SHARE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A put that has met so many listings of its shard inherits nothing.
 const MAX_FENCES: u32 = 3;
 /// A put that has lost its first keys reads so many chains for the rest, the nearest first. More than one matters only where puts overlap.
@@ -42,8 +41,6 @@ const MAX_WINNERS: usize = 4;
 struct Piece<'a> {
     namespace: &'a Namespace,
     after: Option<&'a Key>,
-    /// No search here has just missed the call's first key, so its keys may well be another writer's too.
-    is_blind: bool,
     /// The first keys of the pieces that others have won, since the call began or last stored one.
     lost: &'a [KeyId],
     blocks: &'a [BlockInfo],
@@ -61,17 +58,17 @@ impl Prefixes {
         if attachment.as_ref().is_some_and(|it| it.session.namespace.tenant() != namespace.tenant()) {
             return Err(Error::Invalid("blocks can be put only for a session of their own tenant".into()));
         }
-        let (rank, is_blind) = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
+        let rank = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
         let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, 0, deadline).await?;
-        self.put_sealed(namespace, (after, is_blind), (blocks, chunks), (attachment, None), deadline).await
+        self.put_sealed(namespace, after, (blocks, chunks), (attachment, None), deadline).await
     }
 
     pub(super) async fn put_sealed(
         &self,
         namespace: Namespace,
-        (after, is_blind): (Option<Key>, bool),
+        after: Option<Key>,
         (blocks, chunks): (Vec<BlockInfo>, Vec<Chunk>),
         (attachment, anchor): (Option<Attachment>, Option<Anchor>),
         deadline: Instant,
@@ -90,7 +87,6 @@ impl Prefixes {
             let rest = Piece {
                 namespace: &namespace,
                 after,
-                is_blind,
                 lost: &lost,
                 blocks: &blocks[start..],
                 attachment: attachment.as_ref(),
@@ -136,24 +132,23 @@ impl Prefixes {
         Ok(versions)
     }
 
-    /// That of the conversation which these blocks continue, if its session or an earlier call here shows it. Also
-    /// whether nothing does, so that the put [is blind](Piece::is_blind).
+    /// That of the conversation which these blocks continue, if its session or an earlier call here shows it.
     fn rank_of_put(
         &self,
         namespace: &Namespace,
         after: Option<&Key>,
         blocks: &[BlockInfo],
         attachment: Option<&Attachment>,
-    ) -> (Rank, bool) {
+    ) -> Rank {
         if let Some(attachment) = attachment {
-            return (Rank::of_session(&attachment.session.name), false);
+            return Rank::of_session(&attachment.session.name);
         }
         let (mut ranks, id) = (self.ranks.borrow_mut(), |key: &Key| KeyId::of(namespace, key.as_bytes()));
         let first = blocks.first().map(|block| &block.key);
         let known = first.into_iter().chain(after).find_map(|key| ranks.take(id(key)));
         let rank = known.unwrap_or_else(|| Rank::of_keys(first.map_or(&[], std::slice::from_ref)));
         blocks.last().into_iter().for_each(|last| ranks.insert(id(&last.key), rank));
-        (rank, known.is_none())
+        rank
     }
 
     /// Waits for the puts of this node that begin at the same key, for up to half of the time that is left.
@@ -245,12 +240,9 @@ impl Prefixes {
                     if let Some(to) = piece.attachment {
                         Box::pin(sessions.attach(&chain(head), to, deadline)).await;
                     }
-                    // What it follows is not here, and may reach into it. A search then passes its link without a lookup.
-                    let may_overlap = piece.after.is_some() || piece.is_blind && piece.blocks.len() > 1;
-                    let patience =
-                        if may_overlap && origin.is_none() { ANNOUNCE_TIMEOUT } else { EXPECTED_TIMEOUT };
                     if let Some(place) = place {
-                        Box::pin(self.announce(piece, place, new, patience)).await;
+                        self.key_index.announce_chunks(namespace, place, new);
+                        Box::pin(self.announce(piece, Hint { key: Fingerprint::of(key), place })).await;
                     }
                     return Ok(None);
                 }
@@ -336,11 +328,11 @@ impl Prefixes {
         }
     }
 
-    /// Tells the owners of all keys of `piece`, which has been stored, and keeps a free from the puts that it has run into.
-    async fn announce(&self, piece: &Piece<'_>, place: Place, new: &[Chunk], patience: Duration) {
-        let limit = || patience.min(piece.deadline.saturating_duration_since(Instant::now()) / 2);
-        let overlapped = self.key_index.announce_keys(piece.namespace, place, new, limit()).await;
-        let deadline = Instant::now() + limit();
+    /// Tells the owner of the first key of `piece`, which has been stored, and keeps a free from the puts that it has run into.
+    async fn announce(&self, piece: &Piece<'_>, hint: Hint) {
+        let overlapped = self.key_index.announce(hint, ANNOUNCE_TIMEOUT).await;
+        let now = Instant::now();
+        let deadline = now + SHARE_TIMEOUT.min(piece.deadline.saturating_duration_since(now) / 2);
         let share = async |head| {
             let chain = SessionId::chain(piece.namespace, head);
             if self.sessions.peek_record(&chain, deadline).await?.attached_to.is_some() {

@@ -16,7 +16,7 @@ fn keys(numbers: Range<u64>) -> Vec<Key> {
 }
 
 #[test]
-fn a_put_that_begins_within_another_is_found_at_once() {
+fn a_put_that_begins_within_another_is_found_at_once_by_its_own_keys_and_soon_after_the_other_s() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;
         for first in (0..100).step_by(10) {
@@ -24,6 +24,8 @@ fn a_put_that_begins_within_another_is_found_at_once() {
 
             sim.cache(1).put(blocks(first + 1..first + 3)).await?;
 
+            assert_eq!(sim.cache(3).resolve(&keys(first + 1..first + 3)).await?.len(), 2);
+            sim.rest(1).await;
             assert_eq!(sim.cache(2).resolve(&keys(first..first + 3)).await?.len(), 3);
         }
         Ok(())
@@ -58,13 +60,13 @@ fn a_put_that_follows_its_miss_waits_for_no_owner_of_its_later_keys() {
 
         sim.cache(0).put(blocks(first..first + 60)).await?;
 
-        assert!(began.elapsed() < Duration::from_millis(250));
+        assert!(began.elapsed() < Duration::from_millis(20));
         Ok(())
     });
 }
 
 #[test]
-fn a_free_leaves_a_put_that_another_host_has_run_into() {
+fn a_free_leaves_the_keys_that_another_host_has_put_too() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;
         sim.cache(0).open("agent").await?;
@@ -76,7 +78,7 @@ fn a_free_leaves_a_put_that_another_host_has_run_into() {
         sim.cache(0).free("agent").await?;
 
         sim.rest(2).await;
-        assert_eq!(sim.cache(2).resolve(&keys(1..5)).await?.len(), 4);
+        assert_eq!(sim.cache(2).resolve(&keys(1..5)).await?.len(), 2);
         assert_eq!(sim.cache(2).resolve(&keys(11..15)).await?.len(), 0);
         Ok(())
     });
@@ -284,7 +286,7 @@ fn a_turn_finds_by_their_keys_the_blocks_with_which_its_prompt_leaves_a_lost_chu
 }
 
 #[test]
-fn a_free_leaves_a_put_that_another_host_has_run_into_after_its_miss() {
+fn a_free_leaves_the_keys_that_another_host_has_put_after_its_miss() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;
         sim.cache(0).open("agent").await?;
@@ -299,15 +301,17 @@ fn a_free_leaves_a_put_that_another_host_has_run_into_after_its_miss() {
 
         sim.cache(0).free("agent").await?;
 
-        for (first, left) in [(1, 4), (11, 4), (21, 4), (31, 0)] {
-            assert_eq!(sim.cache(2).resolve(&keys(first..first + 4)).await?.len(), left, "from {first}");
+        sim.rest(1).await;
+        for kept in [0..3, 12..13, 19..23] {
+            assert_eq!(sim.cache(2).resolve(&keys(kept.clone())).await?.len() as usize, kept.count());
         }
+        assert!(sim.cache(2).resolve(&keys(31..35)).await?.is_empty());
         Ok(())
     });
 }
 
 #[test]
-fn a_put_that_another_has_overlapped_since_its_miss_is_found_at_once() {
+fn a_put_that_another_has_overlapped_since_its_miss_is_found_at_once_by_its_own_keys() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4)).await;
         for first in (0..100).step_by(10) {
@@ -316,6 +320,8 @@ fn a_put_that_another_has_overlapped_since_its_miss_is_found_at_once() {
 
             sim.cache(1).put(blocks(first + 1..first + 3)).await?;
 
+            assert_eq!(sim.cache(3).resolve(&keys(first + 1..first + 3)).await?.len(), 2);
+            sim.rest(1).await;
             assert_eq!(sim.cache(2).resolve(&keys(first..first + 3)).await?.len(), 3);
         }
         Ok(())
