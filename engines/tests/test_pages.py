@@ -1,10 +1,14 @@
 """Copies between a node's memory and a paged cache, on a GPU too if there is one."""
 
+import os
+from pathlib import Path
+
 import pytest
+import tensorkeel as tk
 import torch
 from launches import Launches
 from support import cluster_of
-from tensorkeel.engines.pages import STAGING_BYTES, Pages
+from tensorkeel.engines.pages import STAGING_BYTES, Pages, copy_blocks
 
 DEVICES = ["cpu", *["cuda"] * torch.cuda.is_available()]
 torch.set_num_threads(1)
@@ -69,6 +73,28 @@ def test_blocks_reach_their_pages_and_no_others_and_come_back(client, device, od
         assert not view[order[150:]].any()
     assert not other.any()
     assert torch.equal(torch.stack(list(map(torch.from_numpy, read))), rows)
+
+
+def test_a_damaged_block_reaches_no_page():
+    rows, view = torch.randint(1, 256, (3, 4096), dtype=torch.uint8), by_layer(1, 3, 4096, "cpu")
+    with tk.LocalCluster(1, "16MiB", metadata_members=1) as cluster:
+        session = cluster.connect().cache("pages").checked_on_load().open("blocks")
+        for index, row in enumerate(rows.numpy()):
+            session.append([b"%d" % index], [row])
+        blocks, copies = list(session.resolve()), torch.zeros_like(rows)
+        files = Path(f"/proc/{cluster.pid(0)}/fd").iterdir()
+        with next(it for it in files if "tensorkeel-arena" in os.path.realpath(it)).open("r+b", 0) as arena:
+            os.pwrite(
+                arena.fileno(), b"\0", os.pread(arena.fileno(), 16 << 20, 0).index(rows[1].numpy().tobytes())
+            )
+
+        with pytest.raises(tk.Miss):
+            Pages([[view]]).load(0, blocks, [0, 1, 2], None)
+        assert copy_blocks(blocks, copies) == 1
+
+    assert not view[1].any()
+    assert torch.equal(copies[0], rows[0])
+    assert not copies[1:].any()
 
 
 def test_a_block_of_another_size_is_refused(client):

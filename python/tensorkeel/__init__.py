@@ -11,7 +11,7 @@ same calls for ``asyncio``.
 """
 
 from tensorkeel import policy
-from tensorkeel._native import Arena, Block, Keys, __version__
+from tensorkeel._native import Arena, Block, Keys, __version__, checked, places
 from tensorkeel.blocks import Blocks
 from tensorkeel.cache import Cache
 from tensorkeel.client import Client, connect
@@ -61,6 +61,8 @@ __all__ = [
     "Watch",
     "Weights",
     "__version__",
+    "checked",
     "connect",
+    "places",
     "policy",
 ]

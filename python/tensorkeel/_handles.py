@@ -39,6 +39,13 @@ class CacheHandle:
         """
         return type(self)(self._native.with_fetch_limit(limit))
 
+    def checked_on_load(self) -> Self:
+        """The same cache, whose calls pin blocks without reading them. Its sessions and turns inherit that.
+
+        Pass those that you load through `checked`. Any other is checked each time that its bytes are taken.
+        """
+        return type(self)(self._native.checked_on_load())
+
     def __repr__(self) -> str:
         return f"<Cache {self.namespace!r}>"
 

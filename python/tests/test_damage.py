@@ -89,6 +89,55 @@ def test_a_block_that_has_rotted_is_missed(lone_node: tk.LocalCluster, read: str
     assert holds(cache.read("agent"), sound + rotten + later)
 
 
+@pytest.mark.parametrize("size", [4 * KIB, MIB])
+@pytest.mark.parametrize("read", READS)
+def test_only_what_is_loaded_is_checked(lone_node: tk.LocalCluster, read: str, size: int) -> None:
+    client, sound, rotten, later = lone_node.connect(), fresh(2, size), fresh(1, size), fresh(1, size)
+    cache = client.cache("model").checked_on_load()
+    for contents in sound, rotten, later:
+        cache.open("agent").append(*contents)
+    flip_a_bit_of(rotten.buffers[0], lone_node)
+
+    blocks = [block for batch in READS[read](cache, (sound + rotten + later).keys) for block in batch]
+
+    assert [block.nbytes for block in blocks] == [size] * 4
+    assert [bytes(it.data) for it in tk.checked([blocks[3], blocks[1]])] == [*later.buffers, sound.buffers[1]]
+    assert (bytes(blocks[0].data), client.status()["damaged_chunks"]) == (sound.buffers[0], 0)
+    assert [bytes(block.data) for block in tk.checked(blocks)] == sound.buffers
+    until(lambda: client.status()["damaged_chunks"] == 1)
+    with pytest.raises(tk.Miss):
+        bytes(blocks[2].data)
+    with pytest.raises(tk.Miss):
+        blocks[2].__dlpack__()
+
+
+@pytest.mark.parametrize("ranks", [1, 3, 8])
+def test_one_of_the_ranks_that_share_a_check_finds_the_damage(lone_node: tk.LocalCluster, ranks: int) -> None:
+    cache, contents = lone_node.connect().cache("model").checked_on_load(), fresh(16)
+    cache.put(*contents)
+    blocks = cache.resolve(contents.keys)
+    flip_a_bit_of(contents.buffers[11], lone_node)
+
+    whole = [len(tk.checked(blocks, (rank, ranks))) == 16 for rank in range(ranks)]
+    singly = [all(tk.checked([it], (rank, ranks)) for it in blocks) for rank in range(ranks)]
+
+    assert whole == singly
+    assert whole.count(False) == 1
+    with pytest.raises(ValueError, match="no share"):
+        tk.checked(blocks, (ranks, ranks))
+
+
+def test_places_tell_a_rotten_copy_from_its_replacement(lone_node: tk.LocalCluster) -> None:
+    caches, contents = [lone_node.connect().cache("model").checked_on_load() for _ in range(2)], fresh(4)
+    caches[0].open("old").append(*contents)
+    early, alike = (cache.read("old") for cache in caches)
+    flip_a_bit_of(contents.buffers[0], lone_node)
+    caches[1].open("new").append(*contents)
+
+    assert tk.places(early) == (tk.places(alike[:1]) + tk.places(alike[1:])) % 2**64
+    assert tk.places(early) != tk.places(caches[1].read("old"))
+
+
 @pytest.mark.parametrize("size", [4 * KIB, 3 * MIB])
 def test_weights_that_have_rotted_are_mended_before_they_are_given(size: int) -> None:
     with tk.LocalCluster(hosts=2, memory="16MiB", metadata_members=1) as cluster:

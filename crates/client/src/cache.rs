@@ -85,6 +85,12 @@ impl Cache {
         Self::new(self.client.unverified(), self.namespace.clone())
     }
 
+    /// See [`Client::checked_on_load`].
+    #[must_use]
+    pub fn checked_on_load(&self) -> Self {
+        Self::new(self.client.checked_on_load(), self.namespace.clone())
+    }
+
     fn with_part(&self, part: Part) -> Self {
         Self::new(self.client.with_part(part), self.namespace.clone())
     }

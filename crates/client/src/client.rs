@@ -13,6 +13,7 @@ use tensorkeel_core::engine::{
 use tensorkeel_core::{Error, Name, Namespace, Result};
 use tokio::time::Instant;
 
+use crate::blocks::Checking;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 use crate::enlistment::Enlistment;
@@ -37,8 +38,8 @@ pub struct Client {
     _enlistment: Option<Arc<Enlistment>>,
     /// So many of the last blocks of each append are state.
     pub(crate) state: u32,
-    /// Whether it hashes what it is given.
-    pub(crate) verifies: bool,
+    /// When it hashes what it is given.
+    pub(crate) checking: Checking,
 }
 
 struct Endpoint {
@@ -85,7 +86,7 @@ impl Client {
             part: Part::WHOLE,
             _enlistment: None,
             state: 0,
-            verifies: true,
+            checking: Checking::Upfront,
         })
     }
 
@@ -100,7 +101,15 @@ impl Client {
     /// The same client, which does not hash the blocks and weights that it gives. Its caches and sessions inherit that.
     #[must_use]
     pub fn unverified(&self) -> Self {
-        Self { verifies: false, ..self.clone() }
+        Self { checking: Checking::Never, ..self.clone() }
+    }
+
+    /// The same client, whose calls pin blocks without reading them. Its caches and sessions inherit that.
+    ///
+    /// Their bytes can be read only through [`Blocks::checked`], so an engine pays only for those that it loads.
+    #[must_use]
+    pub fn checked_on_load(&self) -> Self {
+        Self { checking: Checking::OnLoad, ..self.clone() }
     }
 
     /// The same client for the steps of one public call, which begins now. They all have its deadline.
@@ -222,8 +231,13 @@ impl Client {
         response: Response,
         deadline: Deadline,
     ) -> Result<Blocks> {
-        let blocks = answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), self.part, view))?;
-        Ok(if self.verifies { Box::pin(blocks.sound_part(deadline)).await } else { blocks })
+        let view = answered!(response, Response::View(view) => view)?;
+        let blocks = Blocks::new(connection, namespace.clone(), self.part, view, self.checking);
+        Ok(if self.checking == Checking::Upfront {
+            Box::pin(blocks.sound_part(deadline)).await
+        } else {
+            blocks
+        })
     }
 
     /// The connection to the node's current life.

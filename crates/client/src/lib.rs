@@ -48,7 +48,7 @@ mod weights;
 mod wire;
 
 pub use arena::Arena;
-pub use blocks::{Block, Blocks};
+pub use blocks::{Block, Blocks, Share};
 pub use bytes::Bytes;
 pub use cache::Cache;
 pub use claims::{Claim, Claims};

@@ -27,8 +27,9 @@ use crate::pins::Unlisted;
 pub(crate) const MAX_CALLER_BYTES: usize = 256 << 10;
 /// The least work that is worth another thread.
 const BYTES_PER_THREAD: usize = 2 << 20;
-static MAX_THREADS: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(8));
+const MAX_THREADS: usize = 8;
+static PROCESSORS: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 /// Blocks that have been checked, and are still only in the caller's memory.
 #[derive(Clone)]
@@ -93,8 +94,8 @@ impl Unsent {
     pub(crate) async fn over(mut self, listed: Blocks, count: usize) -> Self {
         outcome_of(tokio::task::spawn_blocking(move || {
             let pairs = self.blocks.iter().zip(listed.iter()).take(count);
-            let same =
-                pairs.take_while(|((key, data), it)| key.as_bytes() == it.stored_key() && data == it.data());
+            let same = pairs
+                .take_while(|((key, data), it)| key.as_bytes() == it.stored_key() && data == it.unchecked());
             if same.count() < count {
                 return self;
             }
@@ -237,7 +238,7 @@ impl Draft {
         if self.source.bytes <= MAX_CALLER_BYTES {
             writing.write_blocks()?;
         } else {
-            let threads = threads_for(self.source.bytes, writing.batches.len());
+            let threads = threads_for(self.source.bytes, writing.batches.len(), part.ranks());
             let spawn = |writing: Arc<Writing>| tokio::task::spawn_blocking(move || writing.write_blocks());
             let writers: Vec<_> = std::iter::repeat_n(Arc::new(writing), threads).map(spawn).collect();
             for writer in writers {
@@ -328,7 +329,7 @@ fn describe(namespace: &Namespace, part: Part, views: &[Blocks], count: usize) -
     let (mut spans, mut blocks) = (Vec::new(), Vec::new());
     for view in views {
         let left = count - blocks.len();
-        spans.extend(view.first_spans(left as u32).into_iter().map(|span| (view.pin().1, span)));
+        spans.extend(view.spans(0..left as u32).into_iter().map(|span| (view.pin().1, span)));
         for block in view.iter().take(left) {
             let version = match part.rank() {
                 0 => Version::of(namespace, block.stored_key(), block.whole()),
@@ -353,8 +354,10 @@ fn first_changed<'a>(views: &'a [Blocks], versions: &[Version]) -> Option<(&'a B
 }
 
 /// How many threads should share the copying or hashing of `blocks` blocks that have `bytes` in all.
-pub(crate) fn threads_for(bytes: usize, blocks: usize) -> usize {
-    bytes.div_ceil(BYTES_PER_THREAD).min(blocks).min(*MAX_THREADS)
+///
+/// So many `ranks` do as much at the same time.
+pub(crate) fn threads_for(bytes: usize, blocks: usize, ranks: usize) -> usize {
+    bytes.div_ceil(BYTES_PER_THREAD).min(blocks).min(PROCESSORS.div_ceil(ranks)).min(MAX_THREADS)
 }
 
 /// Runs `work` on this thread, and on as many others as can be had, up to `threads` in all.

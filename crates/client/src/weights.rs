@@ -16,6 +16,7 @@ use tensorkeel_core::weights::{
 use tensorkeel_core::{Error, Name, Result};
 use tensorkeel_memory::{Joined, PrivateExtent};
 
+use crate::blocks::Checking;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 use crate::payload::{on_threads, outcome_of, threads_for};
@@ -236,7 +237,7 @@ impl Weights {
             connection.wire.pins.add_weights(opened.pin, &pieces);
             let joined = connection.mapping.join(&pieces)?;
             let place = Arc::new(Place { pieces, joined });
-            if client.verifies && !self.is_sound(at, &place).await {
+            if client.checking != Checking::Never && !self.is_sound(at, &place).await {
                 let shard = &opened.shards[at];
                 connection
                     .call(Request::Weights(WeightsRequest::Mend(shard.blob)), Effect::Reads, deadline)
@@ -339,7 +340,7 @@ fn is_blob(bytes: &[u8], blob: Blob) -> bool {
     }
     let mut hashes = vec![[0; 32]; blob.chunks()];
     let unclaimed = Mutex::new(bytes.chunks(CHUNK_BYTES).zip(&mut hashes).enumerate());
-    on_threads(threads_for(bytes.len(), blob.chunks()), || {
+    on_threads(threads_for(bytes.len(), blob.chunks(), 1), || {
         for (index, (chunk, hash)) in std::iter::from_fn(|| unclaimed.lock().next()) {
             *hash = blob.chunk_hash(index, chunk).0;
         }

@@ -1,12 +1,16 @@
 //! Pinned blocks. Each `Block`, and each view of one, shares the pin and so keeps its bytes.
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyIndexError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyMemoryView};
-use tensorkeel_client::{Blocks, Version};
+use tensorkeel_client::{Blocks, Error, Share, Version};
 
+use crate::arguments::Count;
 use crate::dlpack;
+use crate::errors::OrRaise;
 use crate::memory::Memory;
 use crate::process::Local;
 
@@ -79,8 +83,14 @@ impl Block {
         Ok(self.blocks.get()?.get(self.position).expect("the position was checked"))
     }
 
-    fn memory(&self) -> PyResult<Memory> {
-        Ok(Memory::new(self.blocks.get()?.bytes(self.position).expect("the position was checked")))
+    fn memory(&self, py: Python<'_>) -> PyResult<Memory> {
+        let (blocks, position) = (self.blocks.get()?, self.position);
+        let bytes = match blocks.is_readable() {
+            true => blocks.bytes(position),
+            false => py.detach(|| blocks.checked(position..position + 1, Share::ALL).bytes(0)),
+        };
+        let damaged = || Error::Miss(format!("block {position} does not match its checksum"));
+        bytes.map(Memory::new).ok_or_else(damaged).or_raise()
     }
 }
 
@@ -98,10 +108,16 @@ impl Block {
         Ok(PyBytes::new(py, &self.get()?.version().0.0))
     }
 
-    /// Its bytes: read-only, and not copied.
+    /// How many bytes `data` has.
+    #[getter]
+    fn nbytes(&self) -> PyResult<usize> {
+        Ok(self.get()?.size())
+    }
+
+    /// Its bytes: read-only, and not copied. If they are still unchecked, it checks them first, and may raise `Miss`.
     #[getter]
     fn data<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyMemoryView>> {
-        self.memory()?.view(py)
+        self.memory(py)?.view(py)
     }
 
     #[pyo3(signature = (**options))]
@@ -110,7 +126,7 @@ impl Block {
         py: Python<'py>,
         options: Option<&Bound<'py, PyDict>>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        Bound::new(py, self.memory()?)?.call_method("__dlpack__", (), options)
+        Bound::new(py, self.memory(py)?)?.call_method("__dlpack__", (), options)
     }
 
     fn __dlpack_device__(&self) -> (i32, i32) {
@@ -119,8 +135,49 @@ impl Block {
 
     fn __repr__(&self) -> PyResult<String> {
         let block = self.get()?;
-        Ok(format!("<Block {} of {} bytes>", block.version(), block.data().len()))
+        Ok(format!("<Block {} of {} bytes>", block.version(), block.size()))
     }
+}
+
+/// The same blocks with their bytes checked, up to the first chunk that is damaged. The node is told to drop that.
+///
+/// With ``share=(i, n)`` it hashes only about every n-th, for rank ``i`` of ``n`` that all load the same bytes.
+/// Their load then counts only if it has succeeded on all of them, with equal `places`.
+#[pyfunction]
+#[pyo3(signature = (blocks, share = (Count(0), Count(1))), text_signature = "(blocks, share=(0, 1))")]
+pub(crate) fn checked(blocks: &Bound<'_, PyAny>, share: (Count, Count)) -> PyResult<Vec<Block>> {
+    let share = Share::new(share.0.0, share.1.0).or_raise()?;
+    let mut runs = Vec::<(Blocks, Range<u32>)>::new();
+    for block in blocks.try_iter()? {
+        let block = block?.cast_into::<Block>()?;
+        let (view, position) = (block.get().blocks.get()?, block.get().position);
+        match runs.last_mut() {
+            Some((last, run)) if last.is_same(view) && run.end == position => run.end += 1,
+            _ => runs.push((view.clone(), position..position + 1)),
+        }
+    }
+    Ok(blocks.py().detach(|| {
+        let mut found = Vec::new();
+        for (view, run) in runs {
+            let sound = view.checked(run, share);
+            found.extend(
+                (0..sound.len()).map(|position| Block { blocks: Local::new(sound.clone()), position }),
+            );
+            if sound.missed() > 0 {
+                break;
+            }
+        }
+        found
+    }))
+}
+
+/// A number that tells apart the memory in which these blocks lie. Those of batches add up, modulo ``2**64``.
+#[pyfunction]
+pub(crate) fn places(blocks: &Bound<'_, PyAny>) -> PyResult<u64> {
+    let add = |sum: u64, block: PyResult<Bound<'_, PyAny>>| {
+        Ok(sum.wrapping_add(block?.cast::<Block>()?.get().get()?.place()))
+    };
+    blocks.try_iter()?.try_fold(0, add)
 }
 
 /// Versions in the form that becomes a list of `bytes`.

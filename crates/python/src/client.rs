@@ -90,6 +90,10 @@ impl Cache {
         Ok(Self(Local::new(self.0.get()?.with_fetch_limit(limit.map(Into::into)))))
     }
 
+    fn checked_on_load(&self) -> PyResult<Self> {
+        Ok(Self(Local::new(self.0.get()?.checked_on_load())))
+    }
+
     fn open(&self, name: String, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
         Ok(Call::new(async move { cache.open(&name).await.map(Session::new) }))

@@ -30,6 +30,8 @@ use pyo3::prelude::*;
 fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     process::watch_for_forks();
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_function(wrap_pyfunction!(blocks::checked, module)?)?;
+    module.add_function(wrap_pyfunction!(blocks::places, module)?)?;
     module.add_function(wrap_pyfunction!(client::connect, module)?)?;
     module.add_function(wrap_pyfunction!(cluster::start_cluster, module)?)?;
     module.add_class::<arena::Arena>()?;

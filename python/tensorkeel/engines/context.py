@@ -11,7 +11,7 @@ from tensorkeel.engines.layer import Layer
 
 
 class Batch(NamedTuple):
-    """Blocks that continue a prefix, local and pinned. No fault can take them away again."""
+    """Blocks that continue a prefix, local and pinned. Only rot can take them away again."""
 
     blocks: Joined
     is_last: bool
@@ -71,7 +71,7 @@ class Context:
         elif self._name is not None and self._layer.has_other_ranks:
             # Ranks get one version among their reads, and among their searches, but not across the two.
             # So the read only brings the session here, and the search gives all blocks.
-            self._layer.attempt(self._namespace, partial(self._read, verify=False))
+            self._layer.attempt(self._namespace, self._read)
         elif self._name is not None:
             listed = self._layer.attempt(self._namespace, self._read)
             yield Batch(self._take(listed, listed.count_with(self._keys)) if listed else Joined(), False)
@@ -104,6 +104,10 @@ class Context:
         """
         if (turn := self._turn) is not None and not self._layer.has_other_ranks:
             self._layer.attempt(self._namespace, lambda _: turn.adopt(timeout=self._layer.timeout))
+
+    def lose(self, position: int) -> None:
+        """The block at ``position`` has failed its check, so it and all later ones must be saved again."""
+        self.stored = min(self.stored, position)
 
     def accepts(self, position: int) -> bool:
         """Whether saving from this block on is worth a try. Blocks after a gap could never be found.
@@ -185,9 +189,9 @@ class Context:
             self._name = None
             return None
 
-    def _read(self, cache: tk.Cache, verify: bool | None = None) -> tk.Blocks | None:
+    def _read(self, cache: tk.Cache) -> tk.Blocks | None:
         try:
-            return cache.read(str(self._name), verify=verify, timeout=self._layer.timeout)
+            return cache.read(str(self._name), timeout=self._layer.timeout)
         except tk.Miss:
             return None
         except ValueError:

@@ -83,12 +83,16 @@ class Layer:
         )
 
     def attempt(self, namespace: str, call: Callable[[tk.Cache], T]) -> T | None:
-        """The result of ``call``, or `None` if the layer is down or fails it."""
+        """The result of ``call``, or `None` if the layer is down or fails it.
+
+        Blocks come pinned and unread. Pass those that the engine is to load through `tensorkeel.checked`.
+        """
         if self._client is None or self.arena is None or self._closed.is_set():
             return None
         self._last_used = namespace
         try:
-            return call(self._client.cache(namespace, **self._part).with_fetch_limit(self._fetch_limit))
+            cache = self._client.cache(namespace, **self._part)
+            return call(cache.with_fetch_limit(self._fetch_limit).checked_on_load())
         except tk.Moved:
             return None  # The conversation has gone on elsewhere, which is no fault.
         except tk.Shed:

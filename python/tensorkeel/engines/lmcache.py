@@ -183,7 +183,9 @@ class TensorkeelAdapter(L2AdapterInterface):
         for index, (key, target) in enumerate(zip(keys, objects, strict=True)):
             if key in found and found[key].head == _head_of(target):
                 places = torch.frombuffer(_bytes_of(target), dtype=torch.uint8).split(PART_BYTES)
-                for place, part in zip(places, found[key].parts, strict=True):
+                if len(parts := tk.checked(found[key].parts)) < len(found[key].parts):
+                    continue
+                for place, part in zip(places, parts, strict=True):
                     place.copy_(torch.from_dlpack(part))
                 loaded.set(index)
         return loaded
@@ -192,7 +194,9 @@ class TensorkeelAdapter(L2AdapterInterface):
         found = {}
         for namespace, chunks in self._by_namespace(keys).items():
             group = keys_of(chunks)
-            heads = [bytes(block.data) for block in self._resolve(namespace, list(map(_head_key, group)))]
+            heads = [
+                bytes(it.data) for it in tk.checked(self._resolve(namespace, list(map(_head_key, group))))
+            ]
             wanted = list(map(_part_keys, group, heads))
             blocks = iter(self._resolve(namespace, [part for parts in wanted for part in parts]))
             for key, head, parts in zip(group, heads, wanted, strict=False):

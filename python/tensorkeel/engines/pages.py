@@ -45,14 +45,26 @@ class Pages:
         """The work that this thread has queued on the device so far, for a copy to wait for."""
         return self._inward.end_of()
 
-    def load(self, group: int, blocks: Sequence[tk.Block], pages: Sequence[int], after: Any) -> None:
-        """Overwrites ``pages``, and returns when the bytes are there."""
+    def load(
+        self,
+        group: int,
+        blocks: Sequence[tk.Block],
+        pages: Sequence[int],
+        after: Any,
+        share: tuple[int, int] = (0, 1),
+    ) -> None:
+        """Overwrites ``pages``, and returns when the bytes are there. Raises `tk.Miss` if a block is damaged.
+
+        Each batch is checked while the one before it crosses the bus. ``share`` is as for `tk.checked`.
+        """
         if len(blocks) != len(pages):
             raise ValueError(f"{len(blocks)} blocks cannot fill {len(pages)} pages")
         lane, registrar = self._inward, self.registrar
         with registrar.held() if registrar else nullcontext(), lane.taken(pages, after) as indices:
             for batch, buffer, rows in self._batches(group, len(pages), lane):
-                sources = _stretches(blocks[batch], rows)
+                if len(sound := tk.checked(blocks[batch], share)) < len(rows):
+                    raise tk.Miss("a block does not match its checksum")
+                sources = _stretches(sound, rows)
                 with lane.using(buffer, lane.bus):
                     if self._ring is None or (registrar and all(map(registrar.covers, sources))):
                         _copy(sources, rows.view(-1))
@@ -121,12 +133,21 @@ def block_bytes(groups: Sequence[Sequence[torch.Tensor]]) -> list[int]:
     return [sum(view[0].numel() for view in views) for views in groups]
 
 
-def copy_blocks(blocks: Sequence[tk.Block], rows: torch.Tensor) -> None:
-    """Queues one copy to ``rows`` for each stretch of adjacent blocks. Keep the blocks until it is done.
+def copy_blocks(blocks: Sequence[tk.Block], rows: torch.Tensor) -> int:
+    """Checks blocks and queues their copies to ``rows``, up to any that is damaged. It says how many.
 
-    ``rows`` is contiguous, of ``uint8``, and has a row for each block.
+    ``rows`` is contiguous, of ``uint8``, and has a row for each block. Keep the blocks until they are there.
     """
-    _copy(_stretches(blocks, rows), rows.view(-1))
+    if len(blocks) != len(rows):
+        raise ValueError(f"{len(blocks)} blocks cannot fill {len(rows)} rows")
+    step = max(1, STAGING_BYTES // rows.shape[1])
+    for at in range(0, len(blocks), step):
+        sound = tk.checked(batch := blocks[at : at + step])
+        target = rows[at : at + len(sound)]
+        _copy(_stretches(sound, target), target.view(-1))
+        if len(sound) < len(batch):
+            return at + len(sound)
+    return len(blocks)
 
 
 def _stretches(blocks: Sequence[tk.Block], rows: torch.Tensor) -> list[Range]:

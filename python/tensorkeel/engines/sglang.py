@@ -132,8 +132,8 @@ class TensorkeelStorage(HiCacheStorage):
             places = page.view(torch.uint8).split(self._part.max_bytes)
             blocks = self._attempt(partial(tk.Cache.resolve, keys=keys, timeout=self._layer.timeout)) or ()
             for start in _page_starts(pool, transfer):
-                parts = blocks[loaded * len(places) : (loaded + 1) * len(places)]
-                if [len(part.data) for part in parts] != list(map(len, places)):
+                parts = tk.checked(blocks[loaded * len(places) : (loaded + 1) * len(places)])
+                if [part.nbytes for part in parts] != list(map(len, places)):
                     break
                 for place, part in zip(places, parts, strict=True):
                     place.copy_(torch.from_dlpack(part))
@@ -295,9 +295,9 @@ class TensorkeelStorage(HiCacheStorage):
                 if sum(1 for _ in islice(blocks, len(earlier))) < len(earlier):
                     continue
                 for block, part in zip(blocks, parts, strict=False):
-                    if len(block.data) != len(part):
+                    if block.nbytes != len(part) or not (sound := tk.checked([block])):
                         break
-                    part.copy_(torch.from_dlpack(block))
+                    part.copy_(torch.from_dlpack(sound[0]))
                     filled += 1
                 return
 

@@ -155,12 +155,15 @@ class Turn:
         self.cache = DynamicCache(config=sessions.model.config)
         rows = sessions.rows(len(self._keys))
         blocks: list[tk.Block] = []
+        count = 0
         for batch in self._context.stream(self._keys):
-            copy_blocks(batch.blocks, rows[len(blocks) : len(blocks) + len(batch.blocks)])
+            if count == len(blocks):
+                count += copy_blocks(batch.blocks, rows[count : count + len(batch.blocks)])
             blocks += batch.blocks
+        self._context.lose(count)
         if rows.is_cuda:
             torch.cuda.current_stream(rows.device).synchronize()  # The blocks are let go of below.
-        count = self._restore_checkpoint(len(blocks)) if sessions.is_hybrid else len(blocks)
+        count = self._restore_checkpoint(count) if sessions.is_hybrid else count
         # Without positions, only the next token tells a prompt that goes on from one that is fed again.
         while (
             count
@@ -224,7 +227,9 @@ class Turn:
         sessions, layer = self._sessions, self._sessions.layer
 
         def find(count: int) -> list[tk.Block] | None:
-            return self._context.checkpoint(count, self._checkpoint_keys(count), may_be_state=count == blocks)
+            keys = self._checkpoint_keys(count)
+            sound = tk.checked(self._context.checkpoint(count, keys, may_be_state=count == blocks) or ())
+            return sound if len(sound) == len(keys) else None
 
         count, found = nearest(blocks, layer.timeout, find)
         if found:

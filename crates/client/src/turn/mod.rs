@@ -442,7 +442,9 @@ impl Turn {
             found.iter().flat_map(|batch| (0..).zip(batch.iter()).map(move |(at, block)| (batch, at, block)));
         blocks
             .take(count as usize)
-            .map(|(batch, at, block)| Ok((Key::new(block.key())?, batch.bytes(at).expect("it is there"))))
+            .map(|(batch, at, block)| {
+                Ok((Key::new(block.key())?, batch.unchecked_bytes(at).expect("it is there")))
+            })
             .collect()
     }
 

@@ -1,19 +1,21 @@
 //! Pinned blocks, read in place from the node's memory.
 
+mod checks;
+
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{Part, PinId, Request, Span, View};
-use tensorkeel_core::{Error, Key, Namespace, Result, Version};
+use tensorkeel_core::engine::{Part, PinId, Span, View};
+use tensorkeel_core::{Key, Namespace, Version};
 use tensorkeel_memory::BlockView;
-use tokio::task::spawn_blocking;
 
-use crate::connection::{Connection, Effect};
-use crate::deadline::Deadline;
-use crate::payload::{MAX_CALLER_BYTES, on_threads, outcome_of, threads_for};
+pub(crate) use self::checks::Checking;
+pub use self::checks::Share;
+use crate::connection::Connection;
 
+const UNCHECKED: &str = "these blocks are checked on load: read the ones that `Blocks::checked` gives";
 const PINNED: &str = "the node pins only blocks that exist";
 
 /// Consecutive blocks whose bytes stay as they are until the last clone is dropped, whatever happens
@@ -35,10 +37,17 @@ struct Pinned {
     sources: Vec<Blocks>,
     /// Whether the first missed block is there, but of another number of ranks.
     ends_at_foreign: bool,
+    checking: Checking,
 }
 
 impl Blocks {
-    pub(crate) fn new(connection: Arc<Connection>, namespace: Namespace, part: Part, mut view: View) -> Self {
+    pub(crate) fn new(
+        connection: Arc<Connection>,
+        namespace: Namespace,
+        part: Part,
+        mut view: View,
+        checking: Checking,
+    ) -> Self {
         // A session may have blocks of another number of ranks, which are missed. One call has written all of a chunk.
         let is_foreign =
             |span: &Span| connection.mapping.block(*span, 0).is_ok_and(|it| part.own_key(it.key).is_none());
@@ -47,7 +56,7 @@ impl Blocks {
             let foreign: u32 = view.spans.drain(first..).map(|span| span.blocks).sum();
             (view.missed, view.arriving, view.shed) = (view.missed + view.arriving + foreign, 0, false);
         }
-        let mut blocks = Self::of_sources(connection, namespace, part, view, Vec::new());
+        let mut blocks = Self::of_sources(connection, namespace, part, view, Vec::new(), checking);
         Arc::get_mut(&mut blocks.0).expect("it is new").ends_at_foreign = first_foreign.is_some();
         blocks
     }
@@ -70,7 +79,7 @@ impl Blocks {
     /// The first `len` of these blocks and then `rest`, unless the node has restarted between the two.
     pub(crate) fn joined(&self, len: u32, rest: &Self) -> Self {
         let Pinned { connection, namespace, view, .. } = &*self.0;
-        let mut spans = self.first_spans(len);
+        let mut spans = self.spans(0..len);
         let (mut missed, mut arriving) = (rest.missed(), rest.arriving());
         match Arc::ptr_eq(connection, &rest.0.connection) {
             true => spans.extend(&rest.0.view.spans),
@@ -84,21 +93,14 @@ impl Blocks {
             self.0.part,
             view,
             vec![self.clone(), rest.clone()],
+            self.0.checking.max(rest.0.checking),
         )
     }
 
     /// The first `len` of these blocks, with another account of what follows them.
     pub(crate) fn cut(&self, len: u32, missed: u32, arriving: u32, stale: bool) -> Self {
-        let Pinned { connection, namespace, view, .. } = &*self.0;
-        let view = View {
-            spans: self.first_spans(len),
-            missed,
-            arriving,
-            shed: view.shed && missed > 0,
-            stale,
-            ..*view
-        };
-        Self::of_sources(connection.clone(), namespace.clone(), self.0.part, view, vec![self.clone()])
+        let (spans, view) = (self.spans(0..len), &self.0.view);
+        self.derived(View { spans, missed, arriving, shed: view.shed && missed > 0, stale, ..*view })
     }
 
     /// The same, with all the rest of `wanted` blocks missed unless more are arriving. The node counts only the keys that fit in a call.
@@ -111,16 +113,8 @@ impl Blocks {
     }
 
     /// These blocks without their first `count`.
-    pub(crate) fn after(&self, mut count: u32) -> Self {
-        let Pinned { connection, namespace, view, .. } = &*self.0;
-        let spans = view.spans.iter().filter_map(|&span| {
-            let skipped = span.blocks.min(count);
-            count -= skipped;
-            let (first, blocks) = (span.first + skipped, span.blocks - skipped);
-            (blocks > 0).then_some(Span { first, blocks, ..span })
-        });
-        let view = View { spans: spans.collect(), ..*view };
-        Self::of_sources(connection.clone(), namespace.clone(), self.0.part, view, vec![self.clone()])
+    pub(crate) fn after(&self, count: u32) -> Self {
+        self.derived(View { spans: self.spans(count..self.len()), ..self.0.view })
     }
 
     /// No blocks and no pin, with these missed.
@@ -136,15 +130,28 @@ impl Blocks {
             recovered: false,
             ..self.0.view
         };
-        Self::new(self.0.connection.clone(), self.0.namespace.clone(), self.0.part, view)
+        Self::new(self.0.connection.clone(), self.0.namespace.clone(), self.0.part, view, self.0.checking)
     }
 
-    pub(crate) fn first_spans(&self, mut len: u32) -> Vec<Span> {
-        Vec::from_iter(self.0.view.spans.iter().map_while(|&span| {
-            let blocks = span.blocks.min(len);
-            len -= blocks;
-            (blocks > 0).then_some(Span { blocks, ..span })
+    /// Where the blocks at `positions` lie, as far as there are any.
+    pub(crate) fn spans(&self, positions: Range<u32>) -> Vec<Span> {
+        let Pinned { view, ends, .. } = &*self.0;
+        let skipped = ends.partition_point(|&end| end <= positions.start);
+        Vec::from_iter(view.spans.iter().zip(ends).skip(skipped).map_while(|(&span, &end)| {
+            let start = end - span.blocks;
+            let (from, to) = (start.max(positions.start), end.min(positions.end));
+            (from < to).then(|| Span { first: span.first + from - start, blocks: to - from, ..span })
         }))
+    }
+
+    /// Another `view` of some of these blocks.
+    fn derived(&self, view: View) -> Self {
+        self.derived_as(view, self.0.checking)
+    }
+
+    fn derived_as(&self, view: View, checking: Checking) -> Self {
+        let Pinned { connection, namespace, part, .. } = &*self.0;
+        Self::of_sources(connection.clone(), namespace.clone(), *part, view, vec![self.clone()], checking)
     }
 
     fn of_sources(
@@ -153,6 +160,7 @@ impl Blocks {
         part: Part,
         view: View,
         sources: Vec<Self>,
+        checking: Checking,
     ) -> Self {
         let mut end = 0;
         let ends = view.spans.iter().map(|span| {
@@ -167,6 +175,7 @@ impl Blocks {
             view,
             sources,
             ends_at_foreign: false,
+            checking,
         }))
     }
 
@@ -224,11 +233,19 @@ impl Blocks {
         let index = ends.partition_point(|&end| end <= position);
         let span = *view.spans.get(index)?;
         let position = position - (ends[index] - span.blocks);
-        Some(Block(self.0.connection.mapping.block(span, position).expect(PINNED), self.0.part))
+        Some(Block(self.0.connection.mapping.block(span, position).expect(PINNED), self))
     }
 
     /// The bytes of the block at `position`, without a copy. They hold the pin as a clone would.
+    ///
+    /// It panics unless they are [readable](Self::is_readable).
     pub fn bytes(&self, position: u32) -> Option<Bytes> {
+        assert!(self.is_readable(), "{UNCHECKED}");
+        self.unchecked_bytes(position)
+    }
+
+    /// The same for bytes that no engine is given.
+    pub(crate) fn unchecked_bytes(&self, position: u32) -> Option<Bytes> {
         (position < self.len()).then(|| Bytes::from_owner(PinnedBlock(self.clone(), position)))
     }
 
@@ -236,7 +253,7 @@ impl Blocks {
     pub fn iter(&self) -> impl Iterator<Item = Block<'_>> {
         self.0.view.spans.iter().flat_map(move |&span| {
             let blocks = self.0.connection.mapping.span(span).expect(PINNED);
-            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self.0.part))
+            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self))
         })
     }
 
@@ -273,52 +290,6 @@ impl Blocks {
         }
         count
     }
-
-    /// Hashes every block again, and blocks until that is done. A resolve has done so once already.
-    ///
-    /// A block that does not match its version is an [`Error::Miss`], and the node is told to drop it.
-    pub fn verify(&self) -> Result<()> {
-        let Some(position) = self.first_damaged() else { return Ok(()) };
-        drop(self.0.connection.wire.call(self.doubt(position), u64::MAX));
-        Err(Error::Miss(format!("block {position} does not match its checksum")))
-    }
-
-    /// These blocks up to the first chunk in which one does not match its version. The node drops that chunk.
-    pub(crate) async fn sound_part(self, deadline: Deadline) -> Self {
-        let damaged = match (self.0.view.bytes <= MAX_CALLER_BYTES as u64, self.clone()) {
-            (true, blocks) => blocks.first_damaged(),
-            (false, blocks) => outcome_of(spawn_blocking(move || blocks.first_damaged())).await,
-        };
-        let Some(position) = damaged else { return self };
-        drop(self.0.connection.call(self.doubt(position), Effect::Reads, deadline).await);
-        let sound = self.0.ends.iter().copied().rfind(|&end| end <= position).unwrap_or(0);
-        self.cut(sound, self.len() - sound + self.missed() + self.arriving(), 0, self.is_unconfirmed())
-    }
-
-    /// Large views are spread over a few threads.
-    fn first_damaged(&self) -> Option<u32> {
-        let (next, namespace) = (AtomicU32::new(0), self.0.namespace.digest());
-        let first_damaged = || loop {
-            let position = next.fetch_add(1, Relaxed);
-            let block = self.get(position)?;
-            if Version::under(namespace, block.stored_key(), block.whole()) != block.version() {
-                return Some(position);
-            }
-        };
-        let threads = threads_for(self.iter().map(|block| block.whole().len()).sum(), self.len() as usize);
-        on_threads(threads, first_damaged).into_iter().flatten().min()
-    }
-
-    /// The request that has the node check the block at `position`.
-    pub(crate) fn doubt(&self, position: u32) -> Request {
-        let manifest = self.0.view.spans[self.0.ends.partition_point(|&end| end <= position)].manifest;
-        let has_it = |source: &&Self| source.0.view.spans.iter().any(|span| span.manifest == manifest);
-        let mut pinned = self;
-        while let Some(part) = pinned.0.sources.iter().find(has_it) {
-            pinned = part;
-        }
-        Request::Verify(pinned.0.view.pin, manifest)
-    }
 }
 
 impl fmt::Debug for Blocks {
@@ -346,18 +317,18 @@ struct PinnedBlock(Blocks, u32);
 
 impl AsRef<[u8]> for PinnedBlock {
     fn as_ref(&self) -> &[u8] {
-        self.0.get(self.1).expect("the position was checked").data()
+        self.0.get(self.1).expect("the position was checked").unchecked()
     }
 }
 
 /// One of some [`Blocks`].
 #[derive(Clone, Copy)]
-pub struct Block<'a>(BlockView<'a>, Part);
+pub struct Block<'a>(BlockView<'a>, &'a Blocks);
 
 impl<'a> Block<'a> {
     /// The key under which it was stored.
     pub fn key(&self) -> &'a [u8] {
-        self.1.own_key(self.0.key).unwrap_or(self.0.key)
+        self.1.0.part.own_key(self.0.key).unwrap_or(self.0.key)
     }
 
     /// The key that its version covers.
@@ -370,9 +341,20 @@ impl<'a> Block<'a> {
         self.0.version
     }
 
-    /// Its bytes, or the rank's part of them, in the node's memory.
+    /// Its bytes, or the rank's part of them, in the node's memory. It panics unless they are [readable](Blocks::is_readable).
     pub fn data(&self) -> &'a [u8] {
-        &self.0.data[self.1.within(self.0.data.len())]
+        assert!(self.1.is_readable(), "{UNCHECKED}");
+        self.unchecked()
+    }
+
+    /// How many bytes [`Self::data`] has.
+    pub fn size(&self) -> usize {
+        self.unchecked().len()
+    }
+
+    /// Its data, for uses that give it to no engine.
+    pub(crate) fn unchecked(&self) -> &'a [u8] {
+        &self.0.data[self.1.0.part.within(self.0.data.len())]
     }
 
     /// The bytes that its version covers.
@@ -383,6 +365,6 @@ impl<'a> Block<'a> {
 
 impl fmt::Debug for Block<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Block").field("version", &self.version()).field("bytes", &self.data().len()).finish()
+        f.debug_struct("Block").field("version", &self.version()).field("bytes", &self.size()).finish()
     }
 }
