@@ -33,14 +33,17 @@ class Lmcache(Server):
             *("--l1-size-gb", 2, "--eviction-policy", "LRU", "--chunk-size", CHUNK_TOKENS),
             *(("--l2-adapter", json.dumps(second_level)) if second_level else ()),
         ]
+        self._engine_port = engine_port
+        self.vllm_flags = self.flags()
+        super().__init__(command, port)
+
+    def flags(self, **options: object) -> list[str]:
+        """Those, with further options for the connector."""
+        options |= {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": self._engine_port}
         connector = {
             "kv_connector": "LMCacheMPConnector",
             "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
             "kv_role": "kv_both",
-            "kv_connector_extra_config": {
-                "lmcache.mp.host": "tcp://127.0.0.1",
-                "lmcache.mp.port": engine_port,
-            },
+            "kv_connector_extra_config": options,
         }
-        self.vllm_flags = ["--kv-transfer-config", json.dumps(connector)]
-        super().__init__(command, port)
+        return ["--kv-transfer-config", json.dumps(connector)]

@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -32,15 +33,7 @@ def is_isolated() -> bool:
     return os.environ.get("ENGINES_ISOLATED") == "1"
 
 
-# Lets vLLM's build for the CPU take the interpreter for a backend.
-_TRITON_SHIM = """
-from types import SimpleNamespace
-from triton.backends import backends
-backends["cpu"] = SimpleNamespace(compiler=None, driver=SimpleNamespace(is_active=lambda: False))
-"""
-
-
 def with_triton(scratch: Path) -> dict[str, object]:
     """The variables with which Triton's interpreter runs the kernels that vLLM has only for GPUs."""
-    (scratch / "sitecustomize.py").write_text(_TRITON_SHIM)
+    shutil.copy(Path(__file__).parents[1] / "harness/triton_on_cpu.py", scratch / "sitecustomize.py")
     return {"TRITON_INTERPRET": 1, "PYTHONPATH": f"{scratch}:{os.environ['PYTHONPATH']}"}

@@ -47,12 +47,14 @@ def site(cluster, tmp_path_factory):
     with (
         running(*(Lmcache(adapter(cluster.socket(host))) for host in range(3))) as servers,
         running(
-            Vllm(current, flags=[*flags, *meddling, *servers[0].vllm_flags], environment=updating),
-            Vllm(TINY_RETRAINED, flags=[*overrides, *servers[0].vllm_flags]),
+            Vllm(current, flags=[*flags, *meddling, *servers[0].flags(label="site")], environment=updating),
+            Vllm(TINY_RETRAINED, flags=[*overrides, *servers[0].flags(label="site")]),
         ) as (old, overridden),
     ):
         (models / "draft").replace(current)
-        with running(*(Vllm(current, flags=[*flags, *one.vllm_flags]) for one in servers[1:])) as engines:
+        with running(
+            *(Vllm(current, flags=[*flags, *one.flags(label="site")]) for one in servers[1:])
+        ) as engines:
             yield SimpleNamespace(
                 old=old,
                 overridden=overridden,

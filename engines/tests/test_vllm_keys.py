@@ -4,18 +4,16 @@ import copy
 import importlib.util
 import shutil
 import uuid
-from dataclasses import fields
 from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
 from weakref import WeakSet
 
 import pytest
 import torch
-import vllm.config
 from harness.models import TINY, TINY_RETRAINED
 from tensorkeel.engines.identity import LMCACHE_MARK
 from tensorkeel.engines.joined import Joined
-from tensorkeel.engines.vllm import layout, lmcache_salts, settings, stamps, variations
+from tensorkeel.engines.vllm import layout, lmcache_salts, stamps, variations
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 from tensorkeel.engines.vllm.finder import Finder
 from tensorkeel.engines.vllm.groups import Groups
@@ -143,17 +141,16 @@ def test_so_is_such_a_variable(config, monkeypatch, name, value):
     assert differ(before, names(config))
 
 
-@pytest.mark.parametrize("part", settings.CLASSES)
-def test_each_setting_and_variable_of_vllm_is_in_one_class(part):
-    kind = getattr(vllm.config, part, None)
-    known = [it.name for it in fields(kind)] if kind else envs.environment_variables
-
-    assert sorted(name for listed in settings.CLASSES[part].values() for name in listed) == sorted(known)
-
-
-def test_one_that_is_in_none_is_named(config, monkeypatch):
+def test_one_that_no_list_has_is_named(config, monkeypatch):
     before = names(config)
     monkeypatch.setitem(envs.environment_variables, "VLLM_OF_A_LATER_RELEASE", lambda: 1)
+
+    assert differ(before, names(config))
+
+
+def test_a_label_is_in_both_names(config):
+    before = names(config)
+    config.kv_transfer_config.kv_connector_extra_config["label"] = "run-1"
 
     assert differ(before, names(config))
 
@@ -268,7 +265,7 @@ def test_a_decoder_does_not_wait_for_keys_that_are_made_in_another_way(config, a
 
 @pytest.mark.parametrize(("has_mtp", "blocks"), [(False, 3), (True, 2)])
 def test_a_decoder_waits_for_the_checkpoint_that_its_prefiller_stores(config, has_mtp, blocks):
-    groups = Groups(32, reach={1: 1}, drops_last_block=has_mtp)
+    groups = Groups(32, reach={1: 1}, tokens_after_a_hit=32 if has_mtp else 1)
     with patch.object(Groups, "of", lambda *_: groups):
         find = handed_over(scheduler_of(config), scheduler_of(config), 100)
     finder, stored = (

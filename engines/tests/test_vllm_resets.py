@@ -22,12 +22,13 @@ def train(executor):
     from vllm import LLM, SamplingParams
     from vllm.config import KVTransferConfig
 
+    labelled = connector("Slow", "faulty_connectors", label="trainer")
     engine = LLM(
         str(TINY),
         **{"dtype": "float32", "enforce_eager": True, "block_size": 32, "max_model_len": 2048},
         kv_cache_memory_bytes=16 << 20,
         distributed_executor_backend=executor,
-        kv_transfer_config=KVTransferConfig(**json.loads(connector("Slow", "faulty_connectors")[1])),
+        kv_transfer_config=KVTransferConfig(**json.loads(labelled[1])),
     )
 
     def generate(tokens, **options):
@@ -42,11 +43,8 @@ def train(executor):
     for place in (ROLLOUT[0], (ROLLOUT[0], 77)) if executor == "uni" else ():
         model = engine.llm_engine.model_executor.driver_worker.model_runner.model
         for cached in (0, 640):
-            assert engine.reset_prefix_cache()
-            generate([100])  # The doubt that a reset raises is over with this.
             model.model.embed_tokens.weight.data[place].neg_()
-            if cached:
-                assert engine.reset_prefix_cache()
+            assert engine.reset_prefix_cache()
             assert generate(ROLLOUT)[1] == cached
     generate(prompt("unsaved", len(ROLLOUT)))
     assert engine.reset_prefix_cache(reset_connector=True)

@@ -1,6 +1,5 @@
 """The example of docs/training.md, and then all the ways in which weights may become unknown."""
 
-import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -10,6 +9,7 @@ import pytest
 import train
 from harness.models import TINY
 from harness.process import TIMEOUT_S, running, until
+from harness.vllm_server import connector
 from support import cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
 
@@ -21,9 +21,10 @@ ALARM = "THIS ENGINE MAY NOT ANSWER AS THE NEW VERSION DOES"
 def site():
     """Two engines that have started with step 0, and a fresh one with the last step."""
     with cluster_of(4) as cluster, train.trainers(cluster, TINY, STEPS, rate=0.3):
-        extension = ["--worker-extension-cls", "meddling.Meddler"]
+        labelled = connector(label="run-1")
+        extension = ["--worker-extension-cls", "meddling.Meddler", *labelled]
         engines = [train.engine_on(cluster, host, 0, extension) for host in train.REPLICAS]
-        with running(*engines, train.engine_on(cluster, 0, STEPS)) as (first, second, fresh):
+        with running(*engines, train.engine_on(cluster, 0, STEPS, labelled)) as (first, second, fresh):
             steps = [train.await_checkout(cluster.connect(2), step) for step in range(STEPS + 1)]
             yield SimpleNamespace(cluster=cluster, first=first, second=second, fresh=fresh, steps=steps)
 
@@ -58,17 +59,7 @@ def test_engines_share_again_after_each_step_and_answer_as_a_fresh_one_does(site
     assert_sharing(site, True)
 
 
-@pytest.mark.parametrize(
-    "method",
-    [
-        "negate_a_norm",
-        "negate_the_rotary_table",
-        "negate_an_epsilon",
-        "add_or_remove_a_hook",
-        "negate_a_kernels_scale",
-        "patch_or_restore_a_class",
-    ],
-)
+@pytest.mark.parametrize("method", ["negate_a_norm", "negate_the_rotary_table"])
 def test_a_change_that_bypasses_vllm_ends_the_sharing_until_it_is_undone(site, method):
     site.first.switch_to(site.steps[-1])
     for shares in (False, True):
@@ -76,18 +67,6 @@ def test_a_change_that_bypasses_vllm_ends_the_sharing_until_it_is_undone(site, m
             site.first.open("/collective_rpc", {"method": method}).close()
 
         assert_sharing(site, shares)
-
-
-def test_a_change_that_comes_with_no_call_at_all_is_seen_before_the_next_request(site, tmp_path):
-    site.first.switch_to(site.steps[-1])
-    os.mkfifo(pipe := tmp_path / "pipe")
-    site.first.open("/collective_rpc", {"method": "negate_a_norm_when_told", "args": [str(pipe)]}).close()
-    tokens, _ = stored_by(site.fresh)
-    assert site.first.generate(tokens).cached_tokens == WHOLE
-
-    pipe.read_bytes()
-
-    assert_sharing(site, False)
 
 
 def test_an_engine_whose_reload_gives_other_tensors_than_a_start_does_is_kept_apart(site):

@@ -52,3 +52,19 @@ def test_what_lmcache_stores_between_a_reload_and_the_reset_is_not_loaded_afterw
         engine.forget()
 
         assert engine.generate(tokens).cached_tokens == 0
+
+
+def test_an_engine_with_code_of_its_owners_shares_nothing_without_a_label():
+    extension, tokens = ["--worker-extension-cls", "meddling.Meddler"], prompt("disturbed")
+    with cluster_of(1) as cluster:
+        engines = (Vllm(TINY, cluster.socket(0), [*it, *connector()]) for it in (extension, []))
+        with running(*engines) as (changed, untouched):
+            changed.open("/collective_rpc", {"method": "write_during_steps"}).close()
+            wrong = changed.generate(tokens)
+            changed.forget()
+            right, answer = untouched.generate(tokens, cache_salt="cold"), untouched.generate(tokens)
+
+            assert (answer.cached_tokens, answer.tokens) == (0, right.tokens)
+            assert wrong.tokens != right.tokens
+            assert "it has the class meddling.Meddler" in changed.log
+            assert changed.metric("tensorkeel_sharing") == 0

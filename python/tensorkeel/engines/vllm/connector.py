@@ -21,8 +21,9 @@ from tensorkeel.engines import ranks
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages, block_bytes
 from tensorkeel.engines.provenance import FIRST
-from tensorkeel.engines.vllm import embeddings, layout, media, metrics, resets, siblings
+from tensorkeel.engines.vllm import embeddings, layout, media, metrics, releases, siblings
 from tensorkeel.engines.vllm.events import Announcer
+from tensorkeel.engines.vllm.follower import Follower
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
@@ -38,14 +39,15 @@ _MAX_ABORTED = 4096
 
 
 class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
-    """Shares the KV cache through the layer. Its options are ``socket``, ``timeout`` and ``weights``."""
+    """Shares the KV cache through the layer. Its options are ``socket``, ``timeout`` and the like."""
 
     _cache_hit_source = CacheHitSource.HOST
     _scheduler: Scheduler
 
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        siblings.install()
+        releases.check()
+        releases.keep_handshakes_apart()
         parallel = vllm_config.parallel_config
         if (
             not self._obstacle()
@@ -67,6 +69,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self.standing = Standing()
         self._shared: str | None = None
         """The weights whose namespace is in use."""
+        self._is_barred = False
         self._reported: bool | None = None
         self._begun: WeakSet[Any] = WeakSet()
         """The requests that have had pages."""
@@ -75,6 +78,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
         self._greeting: Greeting | None = None
+        self._follower: Follower | None = None
         events = vllm_config.kv_events_config
         if role == KVConnectorRole.SCHEDULER and self._groups and events and events.enable_kv_cache_events:
             self._announcer = Announcer(events, self._groups)
@@ -84,9 +88,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         return False
 
     @property
-    def readers_of_foreign_pages(self) -> WeakSet[Any]:
-        """For `siblings` to fill."""
-        return self._scheduler.readers_of_foreign_pages
+    def supports_transfer_polling(self) -> bool:
+        return True
 
     def _obstacle(self) -> str | None:
         """Why this engine may not share blocks, if that is so."""
@@ -109,13 +112,16 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
         self._shared = FIRST
         self._scheduler.may_share_media = partial(media.are_named_by_contents, config)
-        resets.install()
+        siblings.bind(kv_cache_manager, self._scheduler.readers_of_foreign_pages)
         embeddings.install()
         if not self._groups:
             logger.warning("tensorkeel: %s, so this engine does not use the shared cache", self._obstacle())
-            self._retire()
+            self.leave_shared_cache(for_good=True)
+        self._follower = Follower.join(self)
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
+        if self._scheduler.namespaces:
+            return  # vLLM repeats this when it wakes up.
         self._greet([metadata[rank] for rank in sorted(metadata)])
         addresses = [it.line for it in metadata.values() if isinstance(it, Greeting)]
         if len(addresses) == self._vllm_config.parallel_config.world_size:
@@ -128,8 +134,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             self._scheduler.namespaces = sorted(namespaces)
         if Greeting(None) in greetings:
             # One rank's weights decide the blocks of all.
-            self._retire()
-        elif self._announcer and self._groups:
+            self.leave_shared_cache(for_good=True)
+        elif self._announcer and self._groups and not self._is_barred:
             layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config, lightly=True)
             kind, _ = self._kv_cache_manager.kv_cache_event_metadata[self._groups.full]
             self._announcer.start(layer, str(greetings[0].namespace), kind)
@@ -143,6 +149,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
                 "again. Give both the same model and settings, and compare the namespaces that they log. "
                 "--prefix-caching-hash-algo and PYTHONHASHSEED must be the same too."
             )
+
+    def may_load_async(self, request: Any) -> bool:
+        return self._scheduler.may_share(request)
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
         tokens = self._scheduler.loadable_tokens(request, num_computed_tokens)
@@ -199,15 +208,15 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self.leave_shared_cache()
         return True
 
-    def leave_shared_cache(self) -> None:
+    def leave_shared_cache(self, for_good: bool = False) -> None:
         """The weights may change, so nothing is shared until `follow_weights` has found out what they are."""
-        self.standing.is_doubted = True
+        self._is_barred |= for_good
         self._retire()
 
     def follow_weights(self, on_workers: Callable[..., list[Any]], reset_encoder: Callable[[], None]) -> None:
         """Between two steps, moves to the namespace of the weights that all ranks have, or else to none."""
         standing = self.standing
-        if not standing.is_doubted or standing.is_mixed or not self._groups:
+        if self._is_barred or standing.is_mixed:
             return
         held = on_workers("name_weights")
         contents = "".join(it.contents for it in held)
@@ -283,9 +292,6 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks, engine=members[0].name
         )
         if weights:
-            self._rank_weights = RankWeights.of_caller()
-            assert self._rank_weights, "only a worker registers its caches"
-            self._rank_weights.layer_options = transfer.kv_connector_extra_config
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         else:
             logger.warning(
@@ -299,9 +305,15 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         )
         self._greeting = Greeting(namespace if weights else None, self._worker.line.address)
 
+    def follow_rank(self, weights: RankWeights) -> None:
+        """The worker has warmed up."""
+        if self._greeting and self._greeting.namespace:
+            self._rank_weights = weights
+            weights.name_switches(self._kv_transfer_config.kv_connector_extra_config)
+
     def name_weights(self) -> Held:
-        """What this rank had at the last look."""
-        held = self._rank_weights.held() if self._rank_weights else Held(None)
+        """What this rank had when its tensors were last read."""
+        held = self._rank_weights.held if self._rank_weights else Held(None)
         if held.version == FIRST:
             return held
         return held._replace(version=layout.with_draft(self._vllm_config, held.version))

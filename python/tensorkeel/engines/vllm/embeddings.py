@@ -5,8 +5,10 @@ would not do: vLLM's cache would still give a request another's pages, and we wo
 """
 
 import hashlib
-from functools import cache, wraps
+from functools import cache
 from typing import Any
+
+from tensorkeel.engines.vllm import releases
 
 
 @cache
@@ -14,10 +16,7 @@ def install() -> None:
     """Call it in the scheduler's process, before the first request."""
     from vllm.v1.core import kv_cache_utils
 
-    incomplete = kv_cache_utils._gen_prompt_embeds_extra_hash_keys
-
-    @wraps(incomplete)
-    def complete(request: Any, start: int, end: int) -> list[tuple[str, bytes]]:
+    def complete(incomplete: releases.Call, request: Any, start: int, end: int) -> list[tuple[str, bytes]]:
         if not (keys := incomplete(request, start, end)):
             return []
         mask, has_tokens = request.prompt_is_token_ids, request.prompt_token_ids is not None
@@ -26,4 +25,4 @@ def install() -> None:
         # Within the same entry, since routers read these from vLLM's events.
         return [(kind, hashlib.sha256(digest + rest).digest()) for kind, digest in keys]
 
-    kv_cache_utils._gen_prompt_embeds_extra_hash_keys = complete
+    releases.replace(kv_cache_utils, "_gen_prompt_embeds_extra_hash_keys", complete)

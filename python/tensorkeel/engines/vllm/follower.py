@@ -1,6 +1,9 @@
-"""In the scheduler's process: has the ranks look at their weights between steps, and tells the connectors.
+"""In the scheduler's process: hears of all that may change the weights, and tells the connectors.
 
-It serves our connector and LMCache's alike.
+It serves ours and LMCache's alike. Nothing is guessed. A plain server's weights change only by a call to its
+core, after which the ranks read all of them. An engine that runs other code shares only under a label.
+
+vLLM tells a connector of none of these calls, and refuses a reset while we hold a page. So they are wrapped.
 """
 
 import time
@@ -8,104 +11,151 @@ from functools import partial
 from typing import Any
 
 from vllm.distributed.kv_transfer import get_kv_transfer_group
+from vllm.logger import init_logger
+from vllm.v1.core.sched.interface import SchedulerInterface
+from vllm.v1.engine.core import EngineCore, EngineCoreProc
 
-from tensorkeel.engines.vllm import updates
-from tensorkeel.engines.vllm.updates import Look
+from tensorkeel.engines.vllm import loras, queues, releases, updates, variations
+from tensorkeel.engines.vllm.releases import Call
 
-# A busy server spends this share of its time on looks, and saves up for so long for those of new requests.
-_SHARE_OF_TIME, _BURST_S = 0.02, 10.0
-_LONGEST_PAUSE_S = 2.0
+_UPDATES = ("reload_weights", "start_weight_update", "update_weights")
+_WITNESS_INTERVAL_S = 2.0
+
+logger = init_logger("vllm.tensorkeel")
 
 
 class Follower:
-    """One engine's. Its methods take that engine's ``core``."""
+    """One engine's."""
 
-    def __init__(self) -> None:
-        self.has_new_request = False
+    def __init__(self, core: Any, scheduler: Any) -> None:
+        self.scheduler = scheduler
+        """vLLM's."""
+        self._core = core
+        self._connectors: list[Any] = []
         self._is_doubted = self._was_updated = False
-        self._paid_at = self._due_at = 0.0
-        """When the looks so far will have had their share of time, and when the next is due regardless."""
+        self._witness_due_at: float | None = None
         self._replaced_adapters: set[int] = set()
         """Those of whose earlier selves vLLM may still have pages."""
+        foreign = next(filter(None, core.model_executor.collective_rpc(_begin)), None)
+        self._opening = foreign if isinstance(core, EngineCoreProc) else "it is in its caller's process"
+        """How its model may change unannounced."""
+        releases.replace(core, "reset_prefix_cache", self._reset)
+        releases.replace(core, "collective_rpc", self._call_workers)
+        releases.replace(scheduler, "schedule", self._schedule)
 
     @staticmethod
-    def of(core: Any) -> "Follower":
+    def join(connector: Any) -> "Follower | None":
+        """For a connector that the engine's scheduler is making."""
+        core, scheduler = releases.caller(EngineCore), releases.caller(SchedulerInterface)
+        if not (core and scheduler):
+            return None
         if not isinstance(follower := getattr(core, "tensorkeel_follower", None), Follower):
-            follower = core.tensorkeel_follower = Follower()
+            follower = core.tensorkeel_follower = Follower(core, scheduler)
+        if connector not in follower._connectors:
+            follower._connectors.append(connector)
+        follower._bar_the_unlabelled()
         return follower
 
-    def doubt(self) -> None:
-        """Something has happened that may come with other weights."""
-        self._is_doubted = True
+    def note_adapters(self) -> None:
+        """Tells LMCache's connector which of them the ranks have replaced."""
+        if not self._core.model_executor.is_sleeping:
+            self._leave_adapters(set().union(*self._core.model_executor.collective_rpc(loras.take_replaced)))
 
-    def before_update(self, core: Any) -> None:
+    def _bar_the_unlabelled(self) -> None:
+        for connector in self._connectors:
+            if self._opening and not variations.label(connector._vllm_config):
+                logger.warning_once(
+                    "tensorkeel: %s, so this engine does not use the shared cache. If it computes what "
+                    'others with its weights and settings do, give them all the same option "label".',
+                    self._opening,
+                )
+                connector.leave_shared_cache(for_good=True)
+                self._was_updated = True
+
+    def _before_update(self) -> None:
         self._was_updated = True
-        for connector in sharing(core):
+        for connector in self._connectors:
             connector.leave_shared_cache()
 
-    def before_reset(self, core: Any) -> None:
-        """LMCache has stored the old weights' pages that vLLM has kept until now."""
-        self.doubt()
+    def _call_workers(self, call: Call, method: Any, *arguments: Any, **options: Any) -> Any:
+        self._is_doubted = True
+        if not isinstance(method, str) or method == "apply_model":
+            self._opening = self._opening or "its workers have run their caller's code"
+            self._bar_the_unlabelled()
+        elif method in _UPDATES:
+            self._before_update()
+        return call(method, *arguments, **options)
+
+    def _reset(self, reset: Call, reset_running_requests: bool = False, reset_connector: bool = False) -> Any:
+        self._is_doubted, scheduler, connectors = True, self.scheduler, ours(self.scheduler.connector)
+        # LMCache has stored the old weights' pages that vLLM has kept until now.
         if self._was_updated:
-            self.before_update(core)
-        self._leave_adapters(core, self._replaced_adapters)
+            self._before_update()
+        if self._core.vllm_config.lora_config:
+            self.note_adapters()
+        self._leave_adapters(self._replaced_adapters)
+        defers = scheduler.defer_block_free
+        # Otherwise it is refused with or without us, and waiting would only hold up those requests.
+        if connectors and (reset_running_requests or not scheduler.running):
+            # Our pages are freed by the reports of later steps, and an engine may make none.
+            for index, connector in enumerate(connectors):
+                if reset_connector:
+                    connector.reset_cache()  # vLLM does not get that far if its own reset raises.
+                connector.settle(partial(self._on_workers, index, "settle_worker"))
+            queues.undo_loads(scheduler, connectors)
+            scheduler.defer_block_free = False
+        try:
+            succeeded = reset(reset_running_requests, reset_connector)
+        finally:
+            scheduler.defer_block_free = defers
+        if succeeded:
+            self._replaced_adapters = set()
+            for connector in connectors:
+                connector.standing.note_reset()
+        return succeeded
 
-    def after_reset(self, core: Any) -> None:
-        self._replaced_adapters = set()
-        for connector in ours(core.scheduler.connector):
-            connector.standing.note_reset()
+    def _schedule(self, schedule: Call, *arguments: Any, **options: Any) -> Any:
+        is_due = self._witness_due_at is not None and time.monotonic() >= self._witness_due_at
+        # Asleep, its parameters may have no memory.
+        is_busy = self.scheduler.has_unfinished_requests() and not self._core.model_executor.is_sleeping
+        if (self._is_doubted or is_due) and is_busy:
+            self._follow()
+        queues.requeue(self.scheduler)
+        return schedule(*arguments, **options)
 
-    def before_step(self, core: Any, is_in_callers_process: bool) -> None:
-        if not core.scheduler.has_unfinished_requests():
-            return
-        now, is_new = time.monotonic(), self.has_new_request
-        has_time = not core.scheduler.running or now + _BURST_S >= self._paid_at
-        if is_in_callers_process:
-            # Its caller can reach the model between any two steps.
-            self.look(core, Look.THOROUGH if is_new else Look.QUICK)
-        elif self._is_doubted or (is_new and has_time) or now >= min(self._paid_at, self._due_at):
-            self.look(core)
-        self.has_new_request = False
-
-    def look(self, core: Any, look: Look = Look.QUICK) -> None:
-        # Its parameters may have no memory then, and it computes nothing.
-        if core.model_executor.is_sleeping or not sharing(core):
-            return
-        look, self._is_doubted = Look.DIGEST if self._is_doubted else look, False
-        began = time.monotonic()
-        news = core.model_executor.collective_rpc(updates.news_in, args=(look,))
+    def _follow(self) -> None:
+        reads, self._is_doubted = self._is_doubted, False
+        news = self._core.model_executor.collective_rpc(updates.news_in, args=(reads,))
         if any(it.has_other_weights for it in news):
-            self.before_update(core)
-        if look is Look.QUICK:
-            now = time.monotonic()
-            paid_at = max(self._paid_at, began) + (now - began) / _SHARE_OF_TIME
-            self._due_at = now + _LONGEST_PAUSE_S
-            self._paid_at = min(paid_at, self._due_at + _BURST_S)
-        self._leave_adapters(core, {number for it in news for number in it.replaced_adapters})
-        for index, connector in enumerate(ours(core.scheduler.connector)):
-            connector.standing.is_doubted |= look is Look.DIGEST or any(it.has_new_witness for it in news)
-            connector.follow_weights(partial(on_workers, core, index), core.reset_encoder_cache)
+            self._before_update()
+        awaits = any(it.awaits_witness for it in news)
+        self._witness_due_at = time.monotonic() + _WITNESS_INTERVAL_S if awaits else None
+        for index, connector in enumerate(ours(self.scheduler.connector)):
+            connector.follow_weights(partial(self._on_workers, index), self._core.reset_encoder_cache)
 
-    def _leave_adapters(self, core: Any, numbers: set[int]) -> None:
+    def _leave_adapters(self, numbers: set[int]) -> None:
         self._replaced_adapters |= numbers
-        for connector in ours(core.scheduler.connector, "leave_adapters"):
+        for connector in ours(self.scheduler.connector, "leave_adapters"):
             connector.leave_adapters(numbers)
 
-
-def sharing(core: Any) -> list[Any]:
-    """Our connectors and LMCache's."""
-    return ours(core.scheduler.connector, "leave_shared_cache")
+    def _on_workers(self, index: int, method: str, *arguments: object) -> list[Any]:
+        """Calls the workers' halves of one of `ours`."""
+        return list(self._core.model_executor.collective_rpc(_in_worker, args=(index, method, *arguments)))
 
 
 def ours(connector: Any, method: str = "settle_worker") -> list[Any]:
     """vLLM's `MultiConnector` holds several."""
-    return [one for one in getattr(connector, "_connectors", [connector]) if hasattr(one, method)]
-
-
-def on_workers(core: Any, index: int, method: str, *arguments: object) -> list[Any]:
-    """Calls the workers' halves of one of `ours`."""
-    return list(core.model_executor.collective_rpc(_in_worker, args=(index, method, *arguments)))
+    return [one for one in getattr(connector, "sub_connectors", [connector]) if hasattr(one, method)]
 
 
 def _in_worker(worker: Any, index: int, method: str, *arguments: object) -> Any:
     return getattr(ours(get_kv_transfer_group())[index], method)(*arguments)
+
+
+def _begin(worker: Any) -> str | None:
+    """The worker has warmed up. Returns the code of others that it has, if any."""
+    worker = getattr(worker, "worker", worker)  # Executors call a wrapper.
+    worker.tensorkeel_weights = weights = updates.RankWeights(worker)
+    for connector in ours(get_kv_transfer_group()):
+        connector.follow_rank(weights)
+    return updates.foreign_code(worker)

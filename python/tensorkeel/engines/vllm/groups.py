@@ -11,15 +11,9 @@ from itertools import islice
 from typing import Any, NoReturn, Self, TypeVar
 
 from vllm.v1.core.kv_cache_utils import resolve_kv_cache_block_sizes
-from vllm.v1.kv_cache_interface import (
-    FullAttentionSpec,
-    MambaSpec,
-    RSWASpec,
-    SlidingWindowSpec,
-    iter_layer_specs,
-)
 
 from tensorkeel.engines.ranks import MAX_BLOCK_BYTES
+from tensorkeel.engines.vllm import releases
 
 T = TypeVar("T")
 
@@ -34,8 +28,8 @@ class Groups:
     full: int = 0
     reach: dict[int, int] = field(default_factory=dict)
     """For each other group, how many pages it has in a checkpoint."""
-    drops_last_block: bool = False
-    """With EAGLE or MTP, vLLM resumes one block before the end of a hit."""
+    tokens_after_a_hit: int = 1
+    """With EAGLE or MTP, vLLM may resume further before the end of a prompt."""
 
     @classmethod
     def of(cls, config: Any, cache_config: Any) -> Self:
@@ -43,8 +37,9 @@ class Groups:
         block_tokens, hashed_tokens = resolve_kv_cache_block_sizes(cache_config, config)
         full, reach = [], {}
         for index, group in enumerate(cache_config.kv_cache_groups):
-            reaches = {_reach(spec) for spec in iter_layer_specs(group.kv_cache_spec)}
-            if pages := max(reaches):
+            if isinstance(pages := releases.reach_of(group), str):
+                _refuse(f"it has layers of the kind {pages}", hybrid=True)
+            if pages:
                 reach[index] = pages
             else:
                 full.append(index)
@@ -53,20 +48,18 @@ class Groups:
         if len(full) > 1:
             _refuse("its layers with full attention are in several groups", hybrid=True)
         if reach:
-            sizes = {group.kv_cache_spec.block_size for group in cache_config.kv_cache_groups}
+            sizes = {releases.specs_of(group)[0].block_size for group in cache_config.kv_cache_groups}
             if sizes | {hashed_tokens} != {block_tokens}:
                 _refuse("its groups of layers and their hashes differ in block size", hybrid=True)
             parallel = config.parallel_config
             if parallel.world_size != parallel.tensor_parallel_size:
                 _refuse("it is a hybrid, with a pipeline or context parallelism", hybrid=True)
-        speculation = config.speculative_config if reach else None
-        return cls(block_tokens, full[0], reach, bool(speculation and speculation.use_eagle_block_drop()))
+        after = releases.tokens_after_a_hit(config, block_tokens, bool(reach))
+        return cls(block_tokens, full[0], reach, after)
 
     def last_checkpoint(self, prompt_tokens: int) -> int:
         """After how many blocks of a prompt vLLM keeps the checkpoint for its next turn."""
-        if self.drops_last_block:
-            return max(0, prompt_tokens // self.block_tokens - 1)
-        return (prompt_tokens - 1) // self.block_tokens
+        return max(0, prompt_tokens - self.tokens_after_a_hit) // self.block_tokens
 
     def checkpoint(self, blocks: int) -> dict[int, range]:
         """For each group, the positions of its pages in the checkpoint after so many blocks."""
@@ -95,17 +88,6 @@ def check_block_bytes(sizes: list[int]) -> None:
     """Raises `ValueError` if the node would take none of a group's blocks."""
     if max(sizes) > MAX_BLOCK_BYTES:
         _refuse(f"a rank's block has {max(sizes)} bytes, and the most is {MAX_BLOCK_BYTES}")
-
-
-def _reach(spec: Any) -> int:
-    """How many of its last pages a layer needs, or 0 for all."""
-    if isinstance(spec, FullAttentionSpec) and not isinstance(spec, RSWASpec):
-        return 0
-    if type(spec) is SlidingWindowSpec:
-        return max(1, -int((1 - spec.sliding_window) // spec.block_size))
-    if isinstance(spec, MambaSpec) and spec.mamba_cache_mode == "align":
-        return 1
-    _refuse(f"it has layers of the kind {type(spec).__name__}", hybrid=True)
 
 
 def _refuse(reason: str, hybrid: bool = False) -> NoReturn:

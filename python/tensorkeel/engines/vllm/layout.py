@@ -5,10 +5,10 @@ from functools import partial
 from typing import Any
 
 import torch
-from vllm.v1.kv_cache_interface import FullAttentionSpec, MambaSpec, group_kernel_blocks, iter_layer_specs
+from vllm.v1.kv_cache_interface import MambaSpec, group_kernel_blocks
 
 from tensorkeel.engines import identity
-from tensorkeel.engines.vllm import stamps, variations
+from tensorkeel.engines.vllm import releases, stamps, variations
 
 # The others take their weights from somewhere else than the model's folder, or may.
 _FORMATS_FROM_THE_FOLDER = frozenset(
@@ -23,7 +23,7 @@ def can_be_by_head(config: Any, cache_config: Any, caches: dict[str, torch.Tenso
     """Whether the ranks' pages, head after head, are the same block whatever the number of ranks."""
     model, parallel, tensors = config.model_config, config.parallel_config, cache_config.kv_cache_tensors
     heads, left_over = divmod(model.get_total_num_kv_heads(), parallel.tensor_parallel_size)
-    specs = [spec for group in cache_config.kv_cache_groups for spec in iter_layer_specs(group.kv_cache_spec)]
+    specs = [spec for group in cache_config.kv_cache_groups for spec in releases.specs_of(group)]
     modules = config.compilation_config.static_forward_context
     # Each rank would find scales of its own.
     quantizes = model.quantization and not getattr(model.hf_config, "quantization_config", None)
@@ -32,7 +32,8 @@ def can_be_by_head(config: Any, cache_config: Any, caches: dict[str, torch.Tenso
         and parallel.world_size == parallel.tensor_parallel_size
         and parallel.decode_context_parallel_size == 1
         and not (left_over or quantizes or config.speculative_config or variations.is_quantized(config))
-        and all(type(spec) is FullAttentionSpec and spec.dtype.itemsize > 1 for spec in specs)
+        and all(map(releases.is_plain_attention, cache_config.kv_cache_groups))
+        and all(spec.dtype.itemsize > 1 for spec in specs)
         and all(
             caches[name].dim() == 4
             and caches[name].shape[1] == heads
@@ -126,7 +127,7 @@ def namespaces(
     groups, replicas = cache_config.kv_cache_groups, cache_config.kv_tp_replicas
     modules = config.compilation_config.static_forward_context
     layers = [modules.get(name) for group in groups for name in group.layer_names]
-    specs = [spec for group in groups for spec in iter_layer_specs(group.kv_cache_spec)]
+    specs = [spec for group in groups for spec in releases.specs_of(group)]
     layout = {
         "media": [processor, encoder_scales(model.multimodal_config)],
         # Some rotary embeddings are chosen by it, before vLLM fits it to the memory.
@@ -153,7 +154,7 @@ def namespaces(
         block_tokens=specs[0].block_size,
         # The picker looks for the namespaces of first ranks.
         rank="0ofany" if rank is None else f"{rank // replicas}of{parallel.world_size // replicas}",
-        layout=layout | variations.of(config, specs),
+        layout=layout | variations.of(config, specs) | identity.present(label=variations.label(config)),
         model=str(getattr(model, "served_model_name", "")),
     )
 

@@ -18,8 +18,7 @@ import torch
 from vllm.logger import init_logger
 
 from tensorkeel.engines import identity, tenants
-from tensorkeel.engines.vllm import embeddings, loras, media
-from tensorkeel.engines.vllm.updates import RankWeights
+from tensorkeel.engines.vllm import embeddings, loras, media, releases
 
 _LMCACHES = "lmcache.integration.vllm.lmcache_mp_connector"
 _VLLMS = "vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector"
@@ -53,10 +52,11 @@ def _complete(module: Any) -> None:
     match = module.LMCacheMPConnector.get_num_new_matched_tokens
     connect, allocate = module.LMCacheMPConnector.__init__, module.LMCacheMPConnector.update_state_after_alloc
     # Where vLLM's module names LMCache's class, that is completed twice.
-    leave = getattr(module.LMCacheMPConnector, "leave_shared_cache", lambda _: None)
+    leave = getattr(module.LMCacheMPConnector, "leave_shared_cache", lambda *_: None)
     pass_on_adapters = getattr(module.LMCacheMPConnector, "leave_adapters", lambda *_: None)
     engine, resets, numbers_media, reports_experts = os.urandom(16).hex(), 0, False, False
     replacements: Counter[int] = Counter()
+    follower = None
 
     def era_of(request: Any) -> list[int]:
         """Changes with the tensors by which the request would be computed."""
@@ -64,19 +64,21 @@ def _complete(module: Any) -> None:
 
     @wraps(connect)
     def make_connector(self: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
-        from tensorkeel.engines.vllm.resets import install as watch_updates
+        from tensorkeel.engines.vllm.follower import Follower
 
-        nonlocal numbers_media, reports_experts
-        watch_updates()
+        nonlocal follower, numbers_media, reports_experts
+        releases.check()
         embeddings.install()
-        RankWeights.of_caller()
         numbers_media |= _numbers_media(vllm_config)
         reports_experts |= bool(vllm_config.aux_output_config.enabled)
         connect(self, vllm_config, *arguments, **options)
+        follower = Follower.join(self) or follower
 
     @wraps(begin)
     def __init__(self: Any, request: Any) -> None:
         begin(self, request)
+        if follower and request.lora_request:
+            follower.note_adapters()
         self.tensorkeel_era = era_of(request)
         inputs = _embeddings(request)
         if request.mm_features and numbers_media:
@@ -100,7 +102,7 @@ def _complete(module: Any) -> None:
         for begun in self.request_trackers.values():
             begun.max_offload_tokens = 0  # It keeps the old salt, and will run on the new weights.
 
-    def leave_and_pass_on(self: Any) -> None:
+    def leave_and_pass_on(self: Any, for_good: bool = False) -> None:
         leave_shared_cache(self)
         leave(self)
 
@@ -221,7 +223,7 @@ def _embeddings(request: Any) -> list[object]:
 def _arrangement(config: Any, cache_config: Any, variations: dict[str, object]) -> list[object]:
     """Some kernels arrange a page by its size, the CPU's also by the instruction set. LMCache only copies."""
     groups = cache_config.kv_cache_groups if cache_config else ()
-    sizes = sorted({group.kv_cache_spec.block_size for group in groups})
+    sizes = sorted({releases.specs_of(group)[0].block_size for group in groups})
     if config.device_config.device_type == "cpu":
         return [sizes, platform.machine(), torch.cpu._is_amx_tile_supported()]
     return [sizes] if "kernels" in variations else []
@@ -235,9 +237,11 @@ def _has_several_servers(config: Any) -> bool:
 
 def _mark(config: Any, cache_config: Any = None) -> str:
     from tensorkeel.engines.vllm import layout, stamps
+    from tensorkeel.engines.vllm.variations import label
 
     variations = stamps.settings(config)
     settings: list[object] = [variations, _arrangement(config, cache_config, variations)]
+    settings += filter(None, [label(config)])
     weights = None
     with suppress(OSError, ValueError):
         settings += [layout.processor(config), layout.encoder_scales(config.model_config.multimodal_config)]

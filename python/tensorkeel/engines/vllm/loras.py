@@ -8,10 +8,11 @@ A worker keeps adapters by number. So a request is computed with whatever was la
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from functools import cache, wraps
+from functools import cache
 from typing import Any, NamedTuple
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.vllm import releases
 
 Name = tuple[str, str]
 Use = tuple[int, Name]
@@ -79,9 +80,9 @@ def note_step(uses: Iterable[Use]) -> None:
             loaded.setdefault(name, Lora(name[1], "", [])).is_mixed = True
 
 
-def take_replaced(reads_files: bool) -> frozenset[int]:
+def take_replaced(worker: object) -> frozenset[int]:
     """The numbers that have got other tensors since the last call, or will if their files are read again."""
-    touched = {number for number, it in _held.items() if reads_files and stamp_of(it.path) != it.stamp}
+    touched = {number for number, it in _held.items() if stamp_of(it.path) != it.stamp}
     numbers = frozenset(_replaced | touched)
     _replaced.clear()
     return numbers
@@ -93,13 +94,10 @@ def install() -> None:
     from vllm.lora.utils import get_adapter_absolute_path
     from vllm.lora.worker_manager import WorkerLoRAManager
 
-    load = WorkerLoRAManager._load_adapter
-
-    @wraps(load)
-    def load_and_note(manager: Any, request: Any) -> Any:
+    def load_and_note(load: releases.Call, manager: Any, request: Any, *rest: Any, **options: Any) -> Any:
         path = get_adapter_absolute_path(request.lora_path)
         settings = [request.is_3d_lora_weight, *(getattr(manager.lora_config, name) for name in _SETTINGS)]
-        stamp, adapter = stamp_of(path), load(manager, request)
+        stamp, adapter = stamp_of(path), load(manager, request, *rest, **options)
         first = loaded.setdefault(name_of(request), Lora(path, stamp, settings))
         is_same = first.stamp == stamp == stamp_of(path) and first.settings == settings
         first.is_mixed |= not is_same
@@ -114,4 +112,4 @@ def install() -> None:
         _held[number] = held
         return adapter
 
-    WorkerLoRAManager._load_adapter = load_and_note
+    releases.replace(WorkerLoRAManager, "_load_adapter", load_and_note)

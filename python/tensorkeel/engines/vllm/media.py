@@ -7,13 +7,14 @@ The names are mended where they are made, so that vLLM's own caches agree with o
 import os
 import threading
 from collections import OrderedDict
-from functools import cache, wraps
+from functools import cache
 from typing import Any
 
 from vllm import envs
 from vllm.logger import init_logger
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.vllm.releases import Call, replace
 
 _REMEMBERED = 1 << 16
 # The scheduler's process inherits this from the server's.
@@ -60,9 +61,7 @@ def install() -> None:
     from vllm.renderers.hf import HfRenderer
     from vllm.v1.engine.input_processor import InputProcessor
 
-    take_uuids, process = BaseRenderer._process_mm_uuids, BaseRenderer._process_multimodal
-    identify, uuids, hashes = InputProcessor._get_mm_identifier, _Names(), _Names()
-    add_embeddings = HfRenderer._apply_prompt_embeds_to_engine_input
+    uuids, hashes = _Names(), _Names()
 
     def name_of(model: Any, modality: str, uuid: str, item: object) -> str:
         # A client may send only the name of what it has sent before.
@@ -72,8 +71,9 @@ def install() -> None:
         found = MultiModalHasher.hash_kwargs(algorithm, model_id=model.model, **{modality: item})
         return uuids.note((model.model, modality, uuid), found)
 
-    @wraps(take_uuids)
-    def replace_uuids(renderer: Any, data: Any, items: Any, given: Any, request_id: str) -> Any:
+    def replace_uuids(
+        take_uuids: Call, renderer: Any, data: Any, items: Any, given: Any, request_id: str
+    ) -> Any:
         taken = take_uuids(renderer, data, items, given, request_id)
         if not _is_ours_to_name(renderer.config):
             return taken
@@ -85,29 +85,29 @@ def install() -> None:
                     taken[modality][index] = name_of(renderer.model_config, modality, uuid, item)
         return taken
 
-    @wraps(process)
-    def process_and_note(*arguments: Any, **options: Any) -> Any:
+    def process_and_note(process: Call, *arguments: Any, **options: Any) -> Any:
         inputs = process(*arguments, **options)
         for names in inputs["mm_hashes"].values():
             for name in names:
                 hashes.note(name, name)
         return inputs
 
-    @wraps(add_embeddings)
-    def add_and_note(renderer: Any, engine_input: Any, *arguments: Any, **options: Any) -> None:
+    def add_and_note(
+        add_embeddings: Call, renderer: Any, engine_input: Any, *arguments: Any, **options: Any
+    ) -> None:
         add_embeddings(renderer, engine_input, *arguments, **options)
         for name in engine_input["mm_hashes"]["prompt_embeds"]:
             hashes.note(name, name)
 
-    @wraps(identify)
-    def identify_if_noted(processor: Any, name: str, lora: Any) -> Any:
+    def identify_if_noted(identify: Call, processor: Any, name: str, lora: Any) -> Any:
         # A client may also send what it has processed and hashed itself.
         is_ours = _is_ours_to_name(processor.vllm_config)
         return identify(processor, hashes.meaning_of(name) if is_ours else name, lora)
 
-    BaseRenderer._process_mm_uuids, BaseRenderer._process_multimodal = replace_uuids, process_and_note
-    HfRenderer._apply_prompt_embeds_to_engine_input = add_and_note
-    InputProcessor._get_mm_identifier = identify_if_noted
+    replace(BaseRenderer, "_process_mm_uuids", replace_uuids)
+    replace(BaseRenderer, "_process_multimodal", process_and_note)
+    replace(HfRenderer, "_apply_prompt_embeds_to_engine_input", add_and_note)
+    replace(InputProcessor, "_get_mm_identifier", identify_if_noted)
     os.environ[_VARIABLE] = "1"
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cache, wraps
+from functools import cache
 from typing import Any
 
 import torch
@@ -11,6 +11,7 @@ from vllm.logger import init_logger
 
 from tensorkeel.engines import provenance
 from tensorkeel.engines.tensors import failing_together
+from tensorkeel.engines.vllm import releases, reloads
 
 logger = init_logger("vllm.tensorkeel")
 
@@ -37,15 +38,13 @@ def install() -> None:
     """
     from vllm.v1.worker.gpu_worker import Worker
 
-    reload = Worker.reload_weights
-
-    @wraps(reload)
-    def reload_or_refuse(worker: Any, *arguments: Any, **options: Any) -> None:
+    def reload_or_refuse(reload: releases.Call, worker: Any, *arguments: Any, **options: Any) -> None:
         model, ranks = worker.vllm_config.model_config, worker.vllm_config.parallel_config
         source = model.model, model.model_weights, model.revision
         try:
             with failing_together(_gather):
                 reload(worker, *arguments, **options)
+                reloads.repack_heads(worker.get_model())
         except Exception as error:
             provenance.forget_given()
             if isinstance(error, Refused):
@@ -56,7 +55,7 @@ def install() -> None:
                 raise
             logger.exception("tensorkeel: a reload has failed")
 
-    Worker.reload_weights = reload_or_refuse
+    releases.replace(Worker, "reload_weights", reload_or_refuse)
 
 
 def _gather(own: str | None) -> list[str | None]:

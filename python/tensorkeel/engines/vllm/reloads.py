@@ -2,17 +2,24 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cache, wraps
+from functools import cache
 from types import NoneType
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import torch
+from vllm.platforms import current_platform
 
 from tensorkeel.engines import identity
 from tensorkeel.engines.fingerprints import hash_of, hashes_of
-from tensorkeel.engines.vllm.changes import WRITTEN_BY_STEPS
+from tensorkeel.engines.vllm import releases
 
+WRITTEN_BY_STEPS = frozenset(
+    {"topk_indices_buffer", "topk_completion_counter"}
+    # These tables grow with the largest picture or sound so far.
+    | {"pe", "pos_embed", "temporal_pos_embed", "freqs_cis", "freqs_cache"}
+)
+"""The names of such buffers."""
 _packed: WeakKeyDictionary[torch.nn.Module, str | None] = WeakKeyDictionary()
 """The hashes of the weights that the CPU's kernels have taken out of their layers."""
 _views: WeakKeyDictionary[torch.nn.Module, set[str]] = WeakKeyDictionary()
@@ -23,7 +30,7 @@ class Reload:
     """Follows one reload of ``model``. It shows that a tensor is old, and never that all are right."""
 
     def __init__(self, model: torch.nn.Module) -> None:
-        self._model = model
+        self._model, self._is_by_layer = model, releases.reloads_by_layer(model)
         self._is_full: dict[torch.nn.Module, bool] = {}
         """Of each layer that has been loaded, whether it got as many numbers as it has room for."""
         self._resumed: set[torch.nn.Module] = set()
@@ -52,6 +59,8 @@ class Reload:
         from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
         from vllm.model_executor.model_loader.reload.meta import SKIP_LOAD_TENSORS
 
+        if not self._is_by_layer:
+            return []
         layers = [
             layer
             for layer, is_full in self._is_full.items()
@@ -80,14 +89,23 @@ class Reload:
             return is_padded or (is_full and method in (NoneType, UnquantizedLinearMethod))
 
         has_own_step = hasattr(self._model, "process_weights_after_loading")
-        return not has_own_step and all(is_plain(*it) for it in self._is_full.items())
+        return self._is_by_layer and not has_own_step and all(is_plain(*it) for it in self._is_full.items())
 
 
 def before_first_load(model: torch.nn.Module) -> None:
     """Notes what can no longer be seen once the weights are in their kernels' form."""
-    _hash_before_packing()
-    _repack_tied_heads()
+    if current_platform.is_cpu():
+        _hash_before_packing()
     _views.update({layer: names for layer in model.modules() if (names := _views_in(layer))})
+
+
+def repack_heads(model: torch.nn.Module) -> None:
+    """On the CPU a head computes from a packed copy, which a reload leaves old if the head is tied."""
+    from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
+
+    for head in model.modules():
+        if isinstance(head, ParallelLMHead) and hasattr(head, "cpu_linear"):
+            head.quant_method.process_weights_after_loading(head)
 
 
 def contents(model: torch.nn.Module) -> str:
@@ -115,34 +133,9 @@ def _views_in(layer: torch.nn.Module) -> set[str]:
 def _hash_before_packing() -> None:
     from vllm.model_executor.layers import utils
 
-    pack = utils.dispatch_cpu_unquantized_gemm
-
-    @wraps(pack)
-    def hash_and_pack(layer: torch.nn.Module, remove_weight: bool) -> None:
+    def hash_and_pack(pack: releases.Call, layer: torch.nn.Module, remove_weight: bool) -> None:
         if remove_weight:
             _packed[layer] = hash_of(layer.weight)
         pack(layer, remove_weight)
 
-    utils.dispatch_cpu_unquantized_gemm = hash_and_pack
-
-
-@cache
-def _repack_tied_heads() -> None:
-    """On the CPU a head computes from a packed copy, which a reload leaves old if the head is tied."""
-    from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
-    from vllm.model_executor.model_loader.reload import inplace, layerwise
-
-    finalize = inplace.finalize_layerwise_reload
-
-    def is_skipped(layer: torch.nn.Module) -> bool:
-        info = layerwise.get_layerwise_info(layer)
-        return hasattr(layer, "cpu_linear") and info.can_load() and not info.load_numel
-
-    @wraps(finalize)
-    def finalize_and_repack(model: torch.nn.Module, config: Any) -> None:
-        heads = [it for it in model.modules() if isinstance(it, ParallelLMHead) and is_skipped(it)]
-        finalize(model, config)
-        for head in heads:
-            head.quant_method.process_weights_after_loading(head)
-
-    inplace.finalize_layerwise_reload = finalize_and_repack
+    releases.replace(utils, "dispatch_cpu_unquantized_gemm", hash_and_pack)

@@ -17,7 +17,7 @@ from vllm.v1.core import kv_cache_utils
 import tensorkeel as tk
 from tensorkeel.engines import tenants
 from tensorkeel.engines.identity import digest
-from tensorkeel.engines.vllm import loras
+from tensorkeel.engines.vllm import loras, releases
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
@@ -112,14 +112,14 @@ class Scheduler:
 
     def queued(self, request: Any) -> None:
         """The request has arrived. Its blocks are fetched while it waits for its turn."""
-        if self._may_share(request):
+        if self.may_share(request):
             self._queued[request.request_id] = request
             if self.lines:
                 self._find_ahead()
 
     def loadable_tokens(self, request: Any, computed_tokens: int) -> int | None:
         """How many tokens after ``computed_tokens`` can be loaded, or `None` if that is not known yet."""
-        if not self._may_share(request):
+        if not self.may_share(request):
             return 0
         stay = self._stays.get(request.request_id)
         if stay is None or stay.preemptions != request.num_preemptions:
@@ -251,10 +251,11 @@ class Scheduler:
             request.num_preemptions or self.is_from_another_namespace(request)
         )
 
-    def _may_share(self, request: Any) -> bool:
+    def may_share(self, request: Any) -> bool:
+        """Whether its blocks may be loaded and saved."""
         if self._retired or request in self._spanning or tenants.is_malformed(request.cache_salt):
             return False
-        return not request.skip_reading_prefix_cache and (not request.mm_features or self.may_share_media())
+        return releases.reads_the_cache(request) and (not request.mm_features or self.may_share_media())
 
     def _may_save(self, stay: _Stay) -> bool:
         # A rank that can save would wait for one that cannot.

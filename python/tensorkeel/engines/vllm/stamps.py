@@ -3,11 +3,10 @@
 import json
 import os
 import socket
-from functools import wraps
 from typing import Any
 
 from tensorkeel.engines import identity
-from tensorkeel.engines.vllm import media, variations
+from tensorkeel.engines.vllm import media, releases, variations
 
 # The server reads the processor's files before it starts the workers, which inherit this.
 _VARIABLE = "TENSORKEEL_MODEL_STAMP"
@@ -21,28 +20,27 @@ def install() -> None:
     from vllm.engine.arg_utils import EngineArgs
     from vllm.v1.worker.worker_base import WorkerBase
 
-    make_config, make_worker = EngineArgs.create_engine_config, WorkerBase.__init__
-
-    @wraps(make_config)
-    def create_engine_config(*arguments: Any, **options: Any) -> Any:
-        config = make_config(*arguments, **options)
+    def create_engine_config(make: releases.Call, *arguments: Any, **options: Any) -> Any:
+        config = make(*arguments, **options)
         if config.kv_transfer_config:
-            media.install()
+            if config.model_config.multimodal_config or config.model_config.enable_prompt_embeds:
+                media.install()
             os.environ[_VARIABLE] = json.dumps({_place(model): _stamp(model) for model in _models(config)})
             if config.kv_transfer_config.has_connector("TensorkeelConnector"):
+                releases.check()
                 # Under `MultiConnector` ours gets only a copy, which the scheduler does not read.
                 config.kv_transfer_config.kv_load_failure_policy = "recompute"
         return config
 
-    @wraps(make_worker)
-    def __init__(worker: Any, *arguments: Any, **options: Any) -> None:
-        make_worker(worker, *arguments, **options)
+    def make_worker(make: releases.Call, worker: Any, *arguments: Any, **options: Any) -> None:
+        make(worker, *arguments, **options)
         if worker.vllm_config.kv_transfer_config:
             for model in _models(worker.vllm_config):
                 _of_workers[_place(model)] = _inherited().get(_place(model)) or _stamp(model)
             settings(worker.vllm_config)
 
-    EngineArgs.create_engine_config, WorkerBase.__init__ = create_engine_config, __init__
+    releases.replace(EngineArgs, "create_engine_config", create_engine_config)
+    releases.replace(WorkerBase, "__init__", make_worker)
 
 
 def before_load(model: Any) -> str | None:

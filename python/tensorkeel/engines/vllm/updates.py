@@ -3,23 +3,22 @@
 The engine shares blocks only if all name the same, and vLLM has no page of other weights.
 """
 
-import inspect
-import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from enum import Enum, auto
 from functools import partial
 from typing import Any, NamedTuple
 
+import torch
 from vllm.logger import init_logger
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.fingerprints import digest_of
 from tensorkeel.engines.provenance import FIRST, Loads
-from tensorkeel.engines.vllm import loras, reloads, variations
-from tensorkeel.engines.vllm.changes import Changes
+from tensorkeel.engines.vllm import loras, releases, reloads, variations
 from tensorkeel.engines.vllm.witnesses import Tensors, Witnesses
 
 _REMEMBERED, _MAX_LOGGED = 64, 8
+_LIBRARIES = frozenset({"compressed_tensors", "timm", "torch", "transformers", "vllm"})
 _LOSSY = (
     "tensorkeel: after vLLM's reload, %s. THIS ENGINE MAY NOT ANSWER AS THE NEW VERSION DOES, and does not "
     "use the shared cache. Restart it with that version."
@@ -28,20 +27,11 @@ _LOSSY = (
 logger = init_logger("vllm.tensorkeel")
 
 
-class Look(Enum):
-    """How closely a rank looks at its weights. See `fingerprints`."""
-
-    QUICK = auto()
-    THOROUGH = auto()
-    DIGEST = auto()
-
-
 class News(NamedTuple):
-    """What has happened in a rank since the last look."""
+    """What has happened in a rank since it was last asked."""
 
-    has_other_weights: bool = False
-    has_new_witness: bool = False
-    replaced_adapters: frozenset[int] = frozenset()
+    has_other_weights: bool
+    awaits_witness: bool
 
 
 class Held(NamedTuple):
@@ -70,8 +60,6 @@ class Standing:
     def __init__(self) -> None:
         self.weights: str | None = FIRST
         """What all ranks named when they were last asked, or `None`."""
-        self.is_doubted = False
-        """Whether they may have changed since."""
         self.has_pages = False
         """Whether vLLM has given out pages since its cache was last emptied."""
         self.is_mixed = False
@@ -88,7 +76,6 @@ class Standing:
         """Takes in what each rank has. Returns whether that is other than before."""
         before, self.weights = self.weights, answers[0] if len(set(answers)) == 1 else None
         self.is_mixed |= self.has_pages and self.weights != before
-        self.is_doubted = False
         return self.weights != before
 
 
@@ -100,47 +87,39 @@ class _Switch:
 
 
 class RankWeights:
-    """In a worker: notices when its weights change. It begins once the worker has warmed up."""
+    """In a worker that has warmed up: tells which weights it has."""
 
     def __init__(self, worker: Any) -> None:
-        self.layer_options: dict[str, Any] | None = None
-        """Whoever wants to know what is `held` after a switch sets these, before the warm-up."""
-        self._worker = worker
-        self._changes: Changes | None = None
+        self.held = Held(FIRST)
+        """As of the last `news`."""
+        self._worker, self._state = worker, _State(worker)
         self._witnesses: Witnesses | None = None
-        self._first: str | None = None
-        self._digest: str | None = None
+        self._first = self._digest = digest_of(self._state)
         self._switches: dict[str, _Switch] = {}
         """By their digests, the latest weights that our loader has given."""
-        self._held = Held(FIRST)
-        worker.compile_or_warm_up_model = partial(self._warm_up, worker.compile_or_warm_up_model)
         if worker.vllm_config.lora_config:
             loras.install()
 
-    @staticmethod
-    def of_caller() -> "RankWeights | None":
-        """That of the worker which is calling its connector. vLLM gives a connector no other way to it."""
-        from vllm.v1.worker.worker_base import WorkerBase
+    def name_switches(self, layer_options: dict[str, Any]) -> None:
+        """Otherwise all weights but the first are unknown."""
+        worker, config = self._worker, self._worker.vllm_config
+        loads = Loads(config.model_config.model)
+        if loads.has_given_first and not self._witnesses:
+            first = Tensors(
+                identity.weights_at(config.model_config.model), reloads.contents(worker.get_model())
+            )
+            rank = config.parallel_config.rank % config.parallel_config.world_size
+            kind = variations.of_tensors(config, worker.get_model())
+            self._witnesses = Witnesses(layer_options, rank, kind, first)
+            releases.replace(worker, "reload_weights", partial(self._reload, loads, self._witnesses))
 
-        for frame, _ in traceback.walk_stack(inspect.currentframe()):
-            if isinstance(worker := frame.f_locals.get("self"), WorkerBase):
-                if not isinstance(weights := getattr(worker, "tensorkeel_weights", None), RankWeights):
-                    weights = worker.tensorkeel_weights = RankWeights(worker)
-                return weights
-        return None
-
-    def news(self, look: Look) -> News:
-        before, held = self._digest, self._held
-        if self._changes:
-            self._digest = self._changes.digest(thorough=look is Look.THOROUGH, afresh=look is Look.DIGEST)
-        self._held = self._judge()
-        has_changed = self._digest is None or self._digest != before
-        adapters = loras.take_replaced(reads_files=look is not Look.QUICK)
-        return News(has_changed, self._held != held, adapters)
-
-    def held(self) -> Held:
-        """As of the last look."""
-        return self._held
+    def news(self, reads: bool) -> News:
+        """If it ``reads``, that is all of its tensors."""
+        before, self._digest = self._digest, digest_of(self._state) if reads else self._digest
+        self.held = self._judge()
+        switch = self._switches.get(self._digest or "")
+        awaits = bool(switch and self._witnesses and self._witnesses.confirm(switch.tensors) is not True)
+        return News(self._digest is None or self._digest != before, awaits)
 
     def close(self) -> None:
         if self._witnesses:
@@ -156,24 +135,8 @@ class RankWeights:
                 logger.error(_LOSSY, "the tensors differ from those of an engine that started with them")
         return Held(FIRST if self._digest and self._digest == self._first else None)
 
-    def _warm_up(self, warm_up: Callable[[], Any]) -> Any:
-        outcome, worker, config = warm_up(), self._worker, self._worker.vllm_config
-        if self._changes:
-            return outcome
-        self._changes = Changes(worker)
-        self._first = self._digest = self._changes.digest()
-        loads = Loads(config.model_config.model)
-        if self.layer_options is not None and loads.has_given_first:
-            version = identity.weights_at(config.model_config.model)
-            first = Tensors(version, reloads.contents(worker.get_model()))
-            rank = config.parallel_config.rank % config.parallel_config.world_size
-            kind = variations.of_tensors(config, worker.get_model())
-            self._witnesses = Witnesses(self.layer_options, rank, kind, first)
-            worker.reload_weights = partial(self._reload, worker.reload_weights, loads, self._witnesses)
-        return outcome
-
     def _reload(
-        self, reload: Callable[..., None], loads: Loads, witnesses: Witnesses, *arguments: Any, **options: Any
+        self, loads: Loads, witnesses: Witnesses, reload: Callable[..., None], *arguments: Any, **options: Any
     ) -> None:
         loads.begin()
         with (followed := reloads.Reload(model := self._worker.get_model())).following():
@@ -181,7 +144,7 @@ class RankWeights:
         if not (_is_as_at_the_start(*arguments, **options) and (version := loads.version())):
             return
         # This also waits for the device, which the threads that hash do not.
-        if not (digest := self._changes and self._changes.digest(afresh=True)):
+        if not (digest := digest_of(self._state)):
             return
         left_out = followed.left_out(loads.lacks_tensors())
         switch = _Switch(Tensors(version, reloads.contents(model)), bool(left_out), followed.is_verbatim())
@@ -193,10 +156,38 @@ class RankWeights:
         self._switches = dict([*self._switches.items(), (digest, switch)][-_REMEMBERED:])
 
 
-def news_in(worker: Any, look: Look) -> News:
-    """A worker whose connector shares nothing is not followed."""
-    weights = getattr(worker, "tensorkeel_weights", None)
-    return weights.news(look) if isinstance(weights, RankWeights) else News()
+class _State(torch.nn.Module):
+    """The tensors of a worker's model that its steps do not write, all as parameters."""
+
+    def __init__(self, worker: Any) -> None:
+        super().__init__()
+        self._worker = worker
+        buffers, dtype = worker.get_model().named_buffers(), worker.vllm_config.model_config.dtype
+        # The first step that is not compiled casts these.
+        self._uncast = {name for name, it in buffers if name.endswith("cos_sin_cache") and it.dtype != dtype}
+
+    def named_parameters(self, *_: Any, **__: Any) -> Iterator[tuple[str, Any]]:
+        model = self._worker.get_model()
+        buffers = (it for it in model.named_buffers() if it[0].split(".")[-1] not in reloads.WRITTEN_BY_STEPS)
+        for name, tensor in (*model.named_parameters(), *buffers):
+            if not (tensor.is_meta or name in self._uncast):
+                yield name, tensor
+
+    def get_submodule(self, target: str) -> Any:
+        return self._worker.get_model().get_submodule(target)
+
+
+def news_in(worker: Any, reads: bool) -> News:
+    """`RankWeights.news`, for the scheduler's process to call."""
+    weights: RankWeights = worker.tensorkeel_weights
+    return weights.news(reads)
+
+
+def foreign_code(worker: Any) -> str | None:
+    """Says which class of the worker or its model may compute, or change, what no file or setting tells."""
+    kinds = [*type(worker).__mro__, *map(type, worker.get_model().modules())]
+    foreign = (it for it in kinds if it.__module__.partition(".")[0] not in {*_LIBRARIES, "abc", "builtins"})
+    return next((f"it has the class {it.__module__}.{it.__qualname__}" for it in foreign), None)
 
 
 def _is_as_at_the_start(

@@ -37,6 +37,11 @@ def of(config: Any, specs: Sequence[Any] = ()) -> dict[str, object]:
     )
 
 
+def label(config: Any) -> str | None:
+    """The owner's name for whatever else the engine computes with. See `follower`."""
+    return str(config.kv_transfer_config.kv_connector_extra_config.get("label") or "") or None
+
+
 def of_tensors(config: Any, model: torch.nn.Module) -> str:
     """Which weights a worker has, and what decides how it divides and arranges them."""
     # Settings that change no page may still leave a tower out, or divide it otherwise.
