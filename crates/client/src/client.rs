@@ -35,6 +35,7 @@ pub struct Client {
     call: Option<Deadline>,
     pub(crate) fetch_limit: Option<FetchLimit>,
     pub(crate) part: Part,
+    pub(crate) request_id: u64,
     _enlistment: Option<Arc<Enlistment>>,
     /// So many of the last blocks of each append are state.
     pub(crate) state: u32,
@@ -84,6 +85,7 @@ impl Client {
             call: None,
             fetch_limit: None,
             part: Part::WHOLE,
+            request_id: 0,
             _enlistment: None,
             state: 0,
             checking: Checking::Upfront,
@@ -176,7 +178,7 @@ impl Client {
     }
 
     pub(crate) fn deadline(&self) -> Deadline {
-        self.call.unwrap_or_else(|| Deadline::after(self.timeout))
+        self.call.unwrap_or_else(|| Deadline { request_id: self.request_id, ..Deadline::after(self.timeout) })
     }
 
     /// How many calls the node has yet to answer, of all clones.

@@ -105,7 +105,7 @@ impl Connection {
             return Err(Error::shed());
         }
         let deadline_us = deadline.node_us.saturating_sub_signed(self.clock_offset_us);
-        let reply = self.wire.call_changing(request, length.as_ref(), deadline_us);
+        let reply = self.wire.call_changing(request, length.as_ref(), deadline_us, deadline.request_id);
         let reply = reply.map_err(|lost| self.explain(&lost, effect))?;
         Ok(async move {
             let outcome = timeout_at(deadline.at, reply).await.unwrap_or_else(|_| {

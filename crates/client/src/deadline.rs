@@ -17,6 +17,8 @@ pub(crate) struct Deadline {
     pub(crate) timeout: Duration,
     /// A little before `at`, because the node's answer says more than a timeout here can.
     pub(crate) node_us: u64,
+    /// It goes with each of those messages too. See [`crate::Cache::traced`].
+    pub(crate) request_id: u64,
 }
 
 impl Deadline {
@@ -24,7 +26,7 @@ impl Deadline {
         let timeout = timeout.min(LONGEST);
         let now = Duration::from_micros(own_clock_us());
         let node = now + timeout - NODE_LEAD.min(timeout / 10);
-        Self { at: Instant::now() + timeout, timeout, node_us: node.as_micros() as u64 }
+        Self { at: Instant::now() + timeout, timeout, node_us: node.as_micros() as u64, request_id: 0 }
     }
 
     /// Runs a step that writes nothing. `what` completes "timed out while".

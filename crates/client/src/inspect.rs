@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tensorkeel_core::engine::{InspectRequest, InspectResponse, Request, Response};
+use tensorkeel_core::engine::{
+    AdminRequest, CallRecord, InspectRequest, InspectResponse, Request, Response, Timings,
+};
 use tensorkeel_core::inspect::{Description, Overview, SessionStory};
 use tensorkeel_core::{Name, Namespace, Result, SessionId};
 
@@ -26,6 +28,18 @@ impl Client {
         answered!(self.inspect(InspectRequest::Descriptions).await?, InspectResponse::Descriptions(all) => all)
     }
 
+    /// How long the node's calls have waited for what, and its counts of messages and connections.
+    pub async fn timings(&self) -> Result<Timings> {
+        let response = self.call(Request::Admin(AdminRequest::Timings), Effect::Reads).await?;
+        answered!(response, Response::Timings(timings) => *timings)
+    }
+
+    /// The latest calls on this node that had to wait, a few of each length. Only for administrators.
+    pub async fn calls(&self) -> Result<Vec<CallRecord>> {
+        let response = self.call(Request::Admin(AdminRequest::Calls), Effect::Reads).await?;
+        answered!(response, Response::Calls(calls) => calls)
+    }
+
     async fn inspect(&self, request: InspectRequest) -> Result<InspectResponse> {
         let response = self.call(Request::Inspect(request), Effect::Reads).await?;
         answered!(response, Response::Inspect(response) => *response)
@@ -33,6 +47,14 @@ impl Client {
 }
 
 impl Cache {
+    /// The same cache, whose calls have this number in [`Client::calls`]. Its sessions, turns and streams inherit it.
+    #[must_use]
+    pub fn traced(&self, request_id: u64) -> Self {
+        let mut traced = self.clone();
+        traced.client.request_id = request_id;
+        traced
+    }
+
     /// Tells the node the model's name, and the `settings` from which the namespace is derived, for operators to see.
     ///
     /// Repeat it several times a minute while the namespace is in use.

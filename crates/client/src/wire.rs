@@ -143,7 +143,7 @@ impl Wire {
     /// Sends a request, with any that were lingering: now if the node has no other to answer, and
     /// otherwise as soon as its reply is awaited or dropped.
     pub(crate) fn call(&self, request: Request, deadline_us: u64) -> Result<Reply<'_>, Lost> {
-        self.call_changing(request, None, deadline_us)
+        self.call_changing(request, None, deadline_us, 0)
     }
 
     /// The same. If it is an append, `length` learns its fate.
@@ -152,6 +152,7 @@ impl Wire {
         mut request: Request,
         length: Option<&Arc<Length>>,
         deadline_us: u64,
+        request_id: u64,
     ) -> Result<Reply<'_>, Lost> {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
@@ -165,7 +166,7 @@ impl Wire {
         let is_postponed = state.shedding.postpones(&request);
         let is_cancellable = request.is_cancellable();
         let start = state.sent_total + state.backlog() as u64;
-        let id = state.enqueue(request, deadline_us);
+        let id = state.enqueue(request, deadline_us, request_id);
         let end = state.sent_total + state.backlog() as u64;
         state.changes.extend(change.map(|change| (id, change)));
         state.waiting.insert(id, Waiter { reply, start, end, is_cancellable });
@@ -202,7 +203,7 @@ impl Wire {
     }
 
     fn post_within(&self, state: &mut State, request: Request, linger: Duration) {
-        state.enqueue(request, u64::MAX);
+        state.enqueue(request, u64::MAX, 0);
         self.flush_within(state, linger);
     }
 
@@ -325,9 +326,9 @@ impl State {
         self.outbox.len() - self.sent
     }
 
-    fn enqueue(&mut self, request: Request, deadline_us: u64) -> u64 {
+    fn enqueue(&mut self, request: Request, deadline_us: u64, request_id: u64) -> u64 {
         self.next_id += 1;
-        self.protocol.encode(&Call { id: self.next_id, deadline_us, request }, &mut self.outbox);
+        self.protocol.encode(&Call { id: self.next_id, deadline_us, request_id, request }, &mut self.outbox);
         self.next_id
     }
 

@@ -70,7 +70,7 @@ pub(crate) fn run(input: &[u8], doors: &[Door]) {
                 to_peer_port(&[hello((1, (pick % SERVICES) as u64)), framed(&text), sequel()].concat())
             }
             Door::Engine => {
-                engine.write_all(&framed(&[encode((pick as u64, deadline_us(pick))), text].concat()))
+                engine.write_all(&framed(&[encode((pick as u64, deadline_us(pick), 0u64)), text].concat()))
             }
             Door::Publisher => {
                 let offer = framed(&[encode(PROTOCOL_VERSION), text].concat());

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tensorkeel_catalog::Catalog;
-use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Response};
+use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Response, Timings};
 use tensorkeel_core::{Error, NodeId, Result};
-use tensorkeel_transport::Links;
+use tensorkeel_transport::{Links, connections};
 
 use crate::certificates::Certificates;
 use crate::directory::Directory;
@@ -17,6 +17,7 @@ use crate::rdma::Cards;
 use crate::saves::Saves;
 use crate::sessions::Sessions;
 use crate::store::Store;
+use crate::waits;
 
 /// Looks at the node's parts, and owns none of their state.
 pub(crate) struct Admin {
@@ -40,6 +41,8 @@ impl Admin {
         match request {
             AdminRequest::Status => Ok(Response::Status(Box::new(self.status()))),
             AdminRequest::Map => Ok(Response::Map(self.map())),
+            AdminRequest::Timings => Ok(Response::Timings(Box::new(self.timings()))),
+            AdminRequest::Calls => Ok(Response::Calls(waits::calls())),
             AdminRequest::Partition(partition) if self.allow_faults => {
                 self.catalog.set_cut_off(partition.metadata);
                 self.links.set_partition(partition);
@@ -81,7 +84,7 @@ impl Admin {
             unsettled_shards: tally.unsettled_shards,
             metadata_requests: self.catalog.requests(),
             sent_bytes: self.links.sent_bytes(),
-            sent_messages: self.links.sent_messages(),
+            sent_messages: self.links.sent_messages().total(),
             fetched_bytes: self.store.peers().fetched_bytes(),
             disk_written_bytes,
             disk_read_bytes,
@@ -93,6 +96,11 @@ impl Admin {
             waiting_reservations: memory.waiters,
             capacity_surveys: memory.surveys,
         }
+    }
+
+    pub(crate) fn timings(&self) -> Timings {
+        let (sent_messages, connections) = (self.links.sent_messages().by_kind(), connections());
+        Timings { sent_messages, connections, ..waits::timings() }
     }
 
     fn refusal(&self) -> Option<String> {

@@ -34,6 +34,7 @@ mod sessions;
 mod steering;
 pub mod store;
 mod turns;
+mod waits;
 mod weights;
 mod witnesses;
 

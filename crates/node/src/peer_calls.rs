@@ -13,6 +13,8 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
+use crate::waits::{self, Cause};
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Counted in probes and not in time, so that a pause of the caller is not blamed on the callee.
 const MAX_UNANSWERED_PROBES: u32 = 6;
@@ -92,6 +94,7 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
         // The callee gives up a little sooner, so that its more exact answer usually arrives in time.
         let timeout = deadline.saturating_duration_since(Instant::now()).mul_f32(0.95);
         self.send(callee, Message::Ask(id, timeout, question));
+        let _wait = waits::begin(Cause::Peer, Some(callee));
         let mut unanswered = 0;
         loop {
             let pulse = self.links.partial_pulse(callee);

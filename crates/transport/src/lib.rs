@@ -6,6 +6,7 @@
 //! links stay encrypted, and streams do if either end asks for it. Two nodes that cannot reach each
 //! other talk through a third. With [`Rdma`], payloads that are not encrypted go by that wherever it works.
 
+mod counts;
 mod descriptors;
 mod endpoint;
 mod handshake;
@@ -21,6 +22,7 @@ mod streams;
 mod tls;
 mod workers;
 
+pub use counts::{SentMessages, connections};
 pub use descriptors::raise_descriptor_limit;
 pub use handshake::finds_other_release;
 pub use links::{Channel, Down, Links, MAX_MESSAGE_BYTES};

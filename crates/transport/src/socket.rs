@@ -48,12 +48,18 @@ fn set_min_retransmission_timeout(socket: &Socket, timeout: Duration) -> io::Res
     }
 }
 
+/// As [`open`], for a connection that this node is about to make.
+pub(crate) fn open_to(address: SocketAddr) -> io::Result<Socket> {
+    crate::counts::count_connection();
+    open(address)
+}
+
 /// Connects to the first of the name's addresses that accepts.
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure = None;
     for address in lookup_host(address).await? {
         let attempt = async {
-            let socket = open(address)?;
+            let socket = open_to(address)?;
             socket.set_nonblocking(true)?;
             timeout(CONNECT_TIMEOUT, TcpSocket::from_std_stream(socket.into()).connect(address)).await?
         };

@@ -13,6 +13,10 @@ pub enum AdminRequest {
     Map,
     /// Replaces the injected partition. Refused unless the node was started to allow faults.
     Partition(Partition),
+    /// Answers its counters of waits, messages and connections.
+    Timings,
+    /// Answers its latest calls that had to wait.
+    Calls,
 }
 
 /// A node's figures. Counters run from its start.

@@ -16,6 +16,7 @@ mod policy;
 mod rank;
 mod session;
 mod socket;
+mod timings;
 mod watch;
 mod weights;
 
@@ -43,6 +44,7 @@ pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;
 pub use session::{Append, Certainty, Fork, Handle, Outline, Overlap, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
+pub use timings::{CallRecord, Cause, Timings, Wait};
 pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
@@ -97,6 +99,8 @@ pub struct Call {
     /// When the engine stops waiting, in microseconds of the machine's `CLOCK_MONOTONIC`: see [`clock_offset_us`].
     /// It is absolute so that a node that was paused does not start what its caller has given up.
     pub deadline_us: u64,
+    /// The engine's number for the request that this call is a part of, or zero. It only labels a [`CallRecord`].
+    pub request_id: u64,
     /// What is asked.
     pub request: Request,
 }
@@ -187,7 +191,7 @@ impl Request {
                         | WeightsRequest::Mend(_)
                         | WeightsRequest::Claim(_)
                 )
-                | Self::Admin(AdminRequest::Status | AdminRequest::Map)
+                | Self::Admin(AdminRequest::Status | AdminRequest::Map | AdminRequest::Timings)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })
                 | Self::Policy(PolicyRequest::List | PolicyRequest::Observe | PolicyRequest::Log)
                 | Self::Operator(
@@ -254,6 +258,10 @@ pub enum Response {
     Status(Box<NodeStatus>),
     /// What the node knows of the cluster.
     Map(ClusterMap),
+    /// Where the node's time has gone.
+    Timings(Box<Timings>),
+    /// Its latest calls that had to wait.
+    Calls(Vec<CallRecord>),
     /// Every model.
     Models(BTreeMap<ModelName, Model>),
     /// The versions that are lost.

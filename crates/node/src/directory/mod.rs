@@ -39,6 +39,7 @@ use self::timeouts::Refusals;
 pub(crate) use self::walk::walk;
 use crate::clock::Clock;
 use crate::history::History;
+use crate::waits::{self, Cause};
 
 type OnReply = Box<dyn FnOnce(Reply)>;
 type Listener = Box<dyn Fn(&News)>;
@@ -198,6 +199,7 @@ impl Directory {
         deadline: Instant,
         on_reply: impl FnOnce(Reply) -> T + 'static,
     ) -> Result<T> {
+        let _wait = waits::begin(Cause::Owner, self.machine().topology().shard_at(slot).map(|it| it.owner));
         self.await_recovery(slot, deadline).await?;
         if matches!(&command, Command::Session(_, op) if op.frees()) {
             Box::pin(self.await_backup(slot, deadline)).await?;
@@ -283,6 +285,7 @@ impl Directory {
             self.is_asleep.set(false);
             let due = self.machine().poll_timeout();
             sleep_until(self.clock.instant(due)).await;
+            waits::note_timer(self.clock.instant(due));
             self.drive(machine::Directory::handle_timeout);
         }
     }

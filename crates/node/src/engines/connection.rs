@@ -25,6 +25,7 @@ use super::outbox::{KEPT_BUFFER_BYTES, Outbox};
 use super::pace::SLICE;
 use super::places::Places;
 use super::socket::Socket;
+use crate::waits;
 
 /// The least that one read asks for.
 const READ_BYTES: usize = 32 << 10;
@@ -114,7 +115,7 @@ impl<S: Service> Connection<S> {
         }
     }
 
-    fn dispatch(self: &Rc<Self>, Call { id, deadline_us, request }: Call, weight: usize) {
+    fn dispatch(self: &Rc<Self>, Call { id, deadline_us, request_id, request }: Call, weight: usize) {
         match request {
             Request::Release(pin) => self.engine.release(pin),
             Request::Discard(draft) => self.engine.discard(draft),
@@ -132,7 +133,7 @@ impl<S: Service> Connection<S> {
                 }
                 self.in_flight_bytes.update(|bytes| bytes + weight);
                 let this = self.clone();
-                let mut call = Box::pin(async move {
+                let call = async move {
                     let draft = request.draft();
                     let result = match request.is_cancellable() {
                         true => Box::pin(this.call_unless_cancelled(id, request, deadline_us)).await,
@@ -142,7 +143,8 @@ impl<S: Service> Connection<S> {
                     draft.into_iter().for_each(|draft| this.engine.discard(draft));
                     this.in_flight_bytes.update(|bytes| bytes - weight);
                     this.outbox.push(&Answer { id, result });
-                });
+                };
+                let mut call = Box::pin(waits::scope(request_id, call));
                 // A call that has nothing to wait for, as most resolves, needs no task.
                 if call.as_mut().now_or_never().is_none() {
                     self.engine.pace.spawn(call);

@@ -25,6 +25,7 @@ use super::pace::Pace;
 use super::places::Places;
 use super::reservation::{Reservation, Share, SharedDraft, check_fit};
 use crate::store::{Allowance, Memory, Need, Ticket};
+use crate::waits;
 
 /// The most views that one engine may hold.
 const MAX_PINS: usize = 65_536;
@@ -252,7 +253,7 @@ impl Engine {
     /// Runs `fetch`, which gives up by a deadline of its own, and pins the first blocks that it pushes.
     pub(crate) async fn stream(&self, wanted: u32, fetch: impl AsyncFnOnce(Feed) + 'static) -> Result<View> {
         let (backlog, feed) = Backlog::new(self.permit.clone(), wanted);
-        let mut fetch = Box::pin(async move { fetch(feed).await });
+        let mut fetch = Box::pin(waits::continued(async move { fetch(feed).await }));
         if fetch.as_mut().now_or_never().is_none() {
             self.pace.spawn(fetch);
         }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::outbox::Outbox;
 use crate::clock::Clock;
 use crate::directory::Directory;
+use crate::waits::{self, Cause};
 
 /// A call that waits leaves this fraction of its time for its work, or for its refusal to arrive.
 const LAST_DIVISOR: u32 = 4;
@@ -77,6 +78,7 @@ impl Gate {
 
     /// Call it at once after [`Refusal::MustWait`].
     pub(crate) async fn wait(self: &Rc<Self>, rank: Rank, deadline: Instant) -> Option<Seat> {
+        let _wait = waits::begin(Cause::EngineQueue, None);
         let (now, (waker, verdict)) = (Instant::now(), oneshot::channel());
         let id = self.machine.borrow_mut().queue(self.clock.time(now), rank, waker);
         let until = deadline - deadline.saturating_duration_since(now) / LAST_DIVISOR;

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use super::outbox::Outbox;
+use crate::waits::{self, Cause};
 
 const SHARED_PLACES: usize = 255;
 
@@ -59,6 +60,7 @@ impl Places {
             self.outbox.ready().await;
             permit.ok().filter(|_| !self.outbox.is_closed())
         };
+        let _wait = waits::begin(Cause::EngineQueue, None);
         let permit = Box::pin(timeout_at(deadline, permit)).await.ok().flatten();
         let too_many =
             || Error::Unavailable(format!("this engine has too many calls about {session} under way"));

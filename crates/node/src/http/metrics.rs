@@ -13,7 +13,7 @@ pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8"
 /// Unless it `names_tenants`, their figures are added to those without a tenant.
 #[rustfmt::skip]
 pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
-    let Figures { status, counts, replicas, .. } = figures;
+    let Figures { status, counts, timings, replicas, .. } = figures;
     let (mut out, rdma) = (Exposition::default(), status.rdma.clone().unwrap_or_default());
     let build = format!("version=\"{}\",protocol=\"{PROTOCOL_VERSION}\"", env!("CARGO_PKG_VERSION"));
     out.family("build_info", "The release and its wire protocol.", [(build, 1)]);
@@ -50,6 +50,7 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         ("metadata_failures_total", figures.metadata_failures, "Transactions that etcd did not answer, or whose answer was refused."),
         ("sent_bytes_total", status.sent_bytes, "Bytes sent to peers."),
         ("sent_messages_total", status.sent_messages, "Control messages sent to peers."),
+        ("connections_total", timings.connections, "Connections to peers that it has tried to make."),
         ("rdma_sent_bytes_total", rdma.sent_bytes, "The part of those that went by RDMA."),
         ("rdma_received_bytes_total", rdma.received_bytes, "Bytes received by RDMA."),
         ("rdma_fallbacks_total", rdma.fallbacks, "Payloads that were begun by RDMA and finished over TCP."),
@@ -99,6 +100,9 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
     let labels = |replica: &ReplicaView| format!("{},{}", label("model", &replica.model), label("version", &replica.version));
     out.family("weights_wanted_bytes", "Weights that are in use or declared.", replicas.iter().map(|it| (labels(it), it.total_bytes)));
     out.family("weights_loaded_bytes", "How much of them is in memory.", replicas.iter().map(|it| (labels(it), it.loaded_bytes)));
+    out.family("messages_total", "Control messages sent to peers, by kind.", timings.sent_messages.iter().map(|(kind, count)| (label("kind", kind), *count)));
+    out.family("call_wait_seconds_total", "How long engines' calls have waited, by what for.", timings.waited_us.iter().map(|(cause, us)| (label("cause", cause.name()), *us as f64 / 1e6)));
+    out.histograms("control_lag_seconds", "How late the control thread was for its timer.", 2, [(String::new(), &timings.control_lag)]);
     let calls = Kind::NAMES.iter().map(|call| label("call", call)).zip(&counts.calls);
     out.histograms("call_seconds", "How long the node took over engines' calls.", 2, calls);
     let turns = [(String::new(), &counts.turn_waits)];
@@ -111,7 +115,7 @@ struct Exposition(String);
 
 impl Exposition {
     /// A counter if its name says so, and otherwise a gauge.
-    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, u64)>) {
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, impl Display)>) {
         self.describe(name, help, if name.ends_with("_total") { "counter" } else { "gauge" });
         samples.into_iter().for_each(|(labels, value)| self.sample(name, "", &labels, value));
     }

@@ -8,6 +8,8 @@ use tensorkeel_core::engine::{KeyRequest, PinId, Request, Response, SessionReque
 use tensorkeel_core::inspect::Histogram;
 use tensorkeel_core::{Error, Namespace, Result, Slot};
 
+use crate::waits;
+
 /// Sessions that are opened and never appended to would pile up, so at this many all are dropped.
 const MAX_OPEN_TURNS: usize = 1 << 14;
 /// A search follows its session's resolve at once, so only the latest are kept.
@@ -115,14 +117,9 @@ impl Activity {
             _ => None,
         };
         let after = if let Request::Keys(KeyRequest::Next(pin)) = request { Some(*pin) } else { None };
-        Begun {
-            sought,
-            after,
-            kind,
-            turn: session.map(|session| session.slot()),
-            is_streamed,
-            at: Instant::now(),
-        }
+        let turn = session.map(|session| session.slot());
+        waits::describe(Kind::NAMES[kind as usize], turn);
+        Begun { sought, after, kind, turn, is_streamed, at: Instant::now() }
     }
 
     /// `engine` is any number that tells the caller from the other engines.

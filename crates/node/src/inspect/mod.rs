@@ -16,7 +16,9 @@ use std::time::{Duration, SystemTime};
 
 pub(crate) use activity::{Activity, Counts, Kind};
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::{InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse};
+use tensorkeel_core::engine::{
+    InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse, Timings,
+};
 use tensorkeel_core::inspect::{Description, Event, EventKind, Hits, ReplicaView, ShardView, Vitals};
 use tensorkeel_core::policy::{Action, Decision};
 use tensorkeel_core::{Name, Namespace, NodeId, Result, SessionId, ShardConfig};
@@ -62,6 +64,7 @@ pub(crate) struct Inspector {
 pub(crate) struct Figures {
     pub(crate) status: NodeStatus,
     pub(crate) counts: Counts,
+    pub(crate) timings: Timings,
     pub(crate) hits: BTreeMap<Namespace, Hits>,
     pub(crate) hits_of_all_tenants: BTreeMap<String, Hits>,
     pub(crate) replicas: Vec<ReplicaView>,
@@ -156,6 +159,7 @@ impl Inspector {
         Figures {
             status: self.admin.status(),
             counts: self.activity.counts(),
+            timings: self.admin.timings(),
             hits: self.hits.by_namespace(&self.descriptions),
             hits_of_all_tenants: self.hits.of_all_tenants(&self.descriptions),
             lost_key_blocks: self.admin.directory.history().lost_key_blocks(),

@@ -16,6 +16,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
 use super::message::{Answer, Question};
+use crate::waits::{self, Cause};
 
 /// A peer that has let a question lapse is hardly waited for, for as long again as that took.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -113,6 +114,7 @@ impl Peers {
         let message = Message::Question(Some(id), question);
         self.send(peer, &message);
         self.open.borrow_mut().insert(id, Open { peer, message, asker });
+        let _wait = waits::begin(Cause::Peer, Some(peer));
         let _forget = Forget(self, id);
 
         let is_recent = |(silence, seen): &(Duration, Instant)| seen.elapsed() < *silence;

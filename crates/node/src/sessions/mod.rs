@@ -72,6 +72,7 @@ use crate::directory::{Directory, Peek};
 use crate::engines::{Engine, FateReport, Places};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Store};
+use crate::waits::{self, Cause};
 
 /// How long a `read` that has a local copy waits for the directory, before it serves that copy as stale.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -460,6 +461,7 @@ impl Sessions {
         if let Some(lock) = self.holdings.locks.try_lock(session) {
             return Ok(lock);
         }
+        let _wait = waits::begin(Cause::SessionQueue, None);
         // The one ahead may be an unconfirmed write, which keeps its lock for as long as its shard is down.
         let (slot, queued) = (session.slot(), self.holdings.locks.queue(session));
         self.directory.wait_on(slot, deadline, queued).await.and_then(Result::ok).ok_or_else(|| {

@@ -1,12 +1,14 @@
 //! A chunk that is on its way, as its many waiters and its one fetch see it.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::pin::Pin;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use tensorkeel_memory::Chunk;
 use tokio::time::{Instant, timeout_at};
+
+use crate::waits::{self, Cause, Reason, Waiting};
 
 /// The outcome of one want, now or later. While it lives, so does the chunk that it got.
 #[derive(Debug, Clone)]
@@ -15,6 +17,7 @@ pub struct Arrival {
     _insistence: Option<Rc<()>>,
     /// When it is no longer worth waiting for.
     due: Option<Instant>,
+    waiting: Option<Waiting>,
 }
 
 /// Why a chunk did not arrive.
@@ -39,6 +42,8 @@ pub(super) struct Promise(Rc<Slot>);
 struct Slot {
     result: OnceCell<Result<Chunk, FetchError>>,
     waiters: RefCell<Vec<Waker>>,
+    /// Where it has come from.
+    supplier: Cell<Option<Reason>>,
     /// Shared with the arrivals for which a session may be evicted.
     insistence: OnceCell<Rc<()>>,
 }
@@ -50,6 +55,7 @@ impl Arrival {
             slot: Rc::new(Slot { result: result.into(), ..Slot::default() }),
             _insistence: None,
             due: None,
+            waiting: None,
         }
     }
 
@@ -74,10 +80,14 @@ impl Arrival {
 impl Future for Arrival {
     type Output = Result<Chunk, FetchError>;
 
-    fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         if let Some(result) = self.peek() {
+            if let Some((mut waiting, supplier)) = self.waiting.take().zip(self.slot.supplier.get()) {
+                waiting.reason = supplier;
+            }
             return Poll::Ready(result);
         }
+        self.waiting.get_or_insert_with(|| waits::begin(Cause::Source, None));
         let mut waiters = self.slot.waiters.borrow_mut();
         if !waiters.iter().any(|waiter| waiter.will_wake(cx.waker())) {
             waiters.push(cx.waker().clone());
@@ -89,7 +99,7 @@ impl Future for Arrival {
 impl Promise {
     pub(super) fn arrival(&self, insists: bool) -> Arrival {
         let _insistence = insists.then(|| self.0.insistence.get_or_init(Rc::default).clone());
-        Arrival { slot: self.0.clone(), _insistence, due: None }
+        Arrival { slot: self.0.clone(), _insistence, due: None, waiting: None }
     }
 
     /// Others hold this too for as long as any arrival insists. `None` if none does now.
@@ -99,6 +109,10 @@ impl Promise {
 
     pub(super) fn is_abandoned(&self) -> bool {
         Rc::strong_count(&self.0) == 1
+    }
+
+    pub(super) fn note_supplier(&self, supplier: Reason) {
+        self.0.supplier.set(Some(supplier));
     }
 
     pub(super) fn keep(self, result: Result<Chunk, FetchError>) {

@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 use tensorkeel_transport::Workers;
 use tokio::sync::oneshot;
 
+use crate::waits::{self, Cause};
+
 static WORKERS: LazyLock<Workers> = LazyLock::new(|| Workers::new("store"));
 
 /// Starts `job` on another thread. It runs to its end, whether or not its result is awaited.
@@ -18,6 +20,7 @@ where
     let started = WORKERS.run(move || drop(done.send(job())));
     async move {
         started?;
+        let _wait = waits::begin(Cause::Processor, None);
         result.await.map_err(io::Error::other)
     }
 }

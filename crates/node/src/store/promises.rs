@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tensorkeel_core::engine::FetchLimit;
 use tensorkeel_core::inspect::Origin;
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace, NodeId};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::shedding::{Absent, Backlog, FetchId};
 use tensorkeel_transport::{Began, Urgency};
@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 use super::arrival::{Arrival, FetchError, Promise};
 use super::incoming::IncomingChunk;
 use super::{Memory, Need, Purpose};
+use crate::waits::Cause;
 
 /// One promise for each chunk, however many want it.
 pub(super) struct Promises {
@@ -151,7 +152,9 @@ impl Promises {
     }
 
     /// What comes in the background is local by the time that a turn wants it.
-    pub(super) fn note_origin(&self, chunk: &Chunk, origin: Origin) {
+    pub(super) fn note_origin(&self, chunk: &Chunk, origin: Origin, node: Option<NodeId>) {
+        let cause = if origin == Origin::Disk { Cause::Drive } else { Cause::Source };
+        self.pending.borrow().get(&chunk.id()).inspect(|it| it.promise.note_supplier((cause, node)));
         if self.urgency(chunk.id()) == Some(Urgency::Turn) {
             chunk.set_origin(origin);
         }

@@ -19,6 +19,7 @@ use super::blocking::spawn_blocking;
 use super::incoming::{Buffer, IncomingChunk, Outcome};
 use super::peer::Fetcher;
 use super::{Arrival, Memory, Need, Purpose, Want};
+use crate::waits::Cause;
 
 /// A node's chunks that are being unpacked.
 pub(super) struct Unpacking {
@@ -112,7 +113,9 @@ impl Unpacking {
             match outcomes.next() {
                 Some(Outcome::Arrived(chunk)) => {
                     self.memory.admit(&chunk);
-                    self.take_promise(chunk.id()).keep(Ok(chunk));
+                    let promise = self.take_promise(chunk.id());
+                    promise.note_supplier((Cause::Processor, None));
+                    promise.keep(Ok(chunk));
                     continue;
                 }
                 Some(Outcome::Corrupt) => self.memory.discard_packed(want.chunk.id),

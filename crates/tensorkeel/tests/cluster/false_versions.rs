@@ -97,8 +97,8 @@ async fn a_put_that_repeats_a_key_under_a_resident_chunks_versions_does_not_end_
 }
 
 async fn call(socket: &mut UnixStream, request: Request) -> Result<Response> {
-    // The fields of a `Call`: its id, its deadline and its request.
-    let answer = exchange(socket, &(1u64, u64::MAX, request)).await?;
+    // The fields of a `Call`: its id, its deadline, its request's id and its request.
+    let answer = exchange(socket, &(1u64, u64::MAX, 0u64, request)).await?;
     Ok(frame::decode::<Answer>(&answer)?.result?)
 }
 

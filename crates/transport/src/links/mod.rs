@@ -38,6 +38,7 @@ use self::connection::{Connection, Path};
 use self::peer::Peer;
 use self::rejections::Rejection;
 use self::routes::Routes;
+use crate::counts::SentMessages;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Serial};
 use crate::tls::{Handshakes, Tls};
@@ -55,7 +56,7 @@ pub struct Links {
     down_listeners: RefCell<Vec<DownListener>>,
     last_serial: Cell<Serial>,
     reads: Cell<u32>,
-    sent_messages: Cell<u64>,
+    sent_messages: SentMessages,
     routes: Routes,
     rejections: RefCell<HashMap<NodeId, Rejection>>,
     /// Shared by all connections. Each keeps only what it has of an unfinished frame.
@@ -74,7 +75,7 @@ type Subscriber = Rc<dyn Fn(NodeId, Protocol, &[u8]) -> Result<(), FrameError>>;
 type DownListener = Rc<dyn Fn(NodeId, Down)>;
 
 /// The subsystem that a message is for. Each has its own type of message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Channel {
     /// Shards' logs, leases and handovers, and requests to their owners.
     Directory,
@@ -166,7 +167,7 @@ impl Links {
         let links = Rc::new_cyclic(|this| Self {
             this: this.clone(),
             endpoint,
-            sent_messages: Cell::new(0),
+            sent_messages: SentMessages::default(),
             peers: RefCell::default(),
             subscribers: RefCell::default(),
             down_listeners: RefCell::default(),
@@ -198,7 +199,7 @@ impl Links {
             self.protocol_with(to).encode(&(channel, message), &mut self.to_self.borrow_mut());
             return self.deferred.notify_one();
         }
-        self.sent_messages.update(|count| count + 1);
+        self.sent_messages.count(channel, message);
         let peer = self.peer(to);
         self.watch_route(&peer);
         self.enqueue(&peer, channel, message);
@@ -206,7 +207,7 @@ impl Links {
 
     /// The same for the answer to another node that keeps asking. That one looks after the way, which spares this one a timer.
     pub fn echo(&self, to: NodeId, channel: Channel, message: &impl Serialize) {
-        self.sent_messages.update(|count| count + 1);
+        self.sent_messages.count(channel, message);
         self.enqueue(&self.peer(to), channel, message);
     }
 
@@ -291,8 +292,8 @@ impl Links {
     }
 
     /// How many messages this node has sent to others.
-    pub fn sent_messages(&self) -> u64 {
-        self.sent_messages.get()
+    pub fn sent_messages(&self) -> &SentMessages {
+        &self.sent_messages
     }
 
     /// All the bytes that this node has sent, on links and on streams.

@@ -199,7 +199,7 @@ impl Streams {
     /// A greeted stream on a rail that is not the first. No failure there says anything about the peer.
     fn dial_on(&self, rail: &Arc<Rail>, (near, far): Ends, to: NodeId, service: Service) -> Option<Stream> {
         let call = || {
-            let socket = socket::open(far)?;
+            let socket = socket::open_to(far)?;
             socket.bind(&SocketAddr::new(near, 0).into())?;
             socket.connect_timeout(&far.into(), STALL)?;
             let mut stream =
@@ -377,7 +377,7 @@ impl Streams {
 }
 
 fn connect_to(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
-    let socket = socket::open(address)?;
+    let socket = socket::open_to(address)?;
     socket.connect_timeout(&address.into(), timeout)?;
     Ok(socket.into())
 }

@@ -41,6 +41,8 @@ pub(super) struct Reader {
     retried: RefCell<HashSet<ChunkId>>,
     ticking: Cell<bool>,
     restored_bytes: Cell<u64>,
+    /// Whose pull has ended last, and so has completed the chunks that are restored next.
+    last_holder: Cell<Option<NodeId>>,
 }
 
 impl Reader {
@@ -52,9 +54,18 @@ impl Reader {
         exchange: Exchange,
     ) -> Rc<Self> {
         let plan = RefCell::new(ReadPlan::new(links.id(), ReadLimits::new(links.bytes_per_s())));
-        let (pulls, retried, ticking, restored_bytes) = Default::default();
-        let this =
-            Rc::new(Self { promises, locator, exchange, plan, pulls, retried, ticking, restored_bytes });
+        let (pulls, retried, ticking, restored_bytes, last_holder) = Default::default();
+        let this = Rc::new(Self {
+            promises,
+            locator,
+            exchange,
+            plan,
+            pulls,
+            retried,
+            ticking,
+            restored_bytes,
+            last_holder,
+        });
         let reader = this.clone();
         spawn_local(async move {
             loop {
@@ -135,6 +146,7 @@ impl Reader {
         let task = spawn_local(async move {
             let pulled = read.await;
             this.pulls.borrow_mut().remove(&id);
+            this.last_holder.set(Some(holder));
             match pulled {
                 Ok(bytes) => this.plan.borrow_mut().pulled(id, bytes),
                 Err(error) => {
@@ -148,6 +160,7 @@ impl Reader {
     }
 
     async fn restore(self: Rc<Self>, id: ChunkId, fragments: Vec<(Fragment, Bytes)>) {
+        let holder = self.last_holder.get();
         match self.decode(id, fragments).await {
             Some(Outcome::Corrupt | Outcome::Lacking) => {
                 warn!(chunk = ?id, "fragments did not make up their chunk");
@@ -155,7 +168,7 @@ impl Reader {
                 return self.act();
             }
             Some(Outcome::Arrived(chunk)) => {
-                self.promises.note_origin(&chunk, Origin::Disk);
+                self.promises.note_origin(&chunk, Origin::Disk, holder);
                 self.restored_bytes.update(|bytes| bytes + u64::from(chunk.bytes()));
                 self.promises.settle(id, Ok(chunk));
             }

@@ -40,6 +40,7 @@ use self::shares::Tenancy;
 pub(crate) use self::ticket::Ticket;
 pub(crate) use self::watch::Watches;
 use crate::clock::Clock;
+use crate::waits::{self, Cause};
 
 thread_local! {
     /// What residency frees by itself is no news to it.
@@ -287,6 +288,7 @@ impl Memory {
         if self.bytes_to_pack() > 0 {
             self.may_pack.notify_one();
         }
+        let _wait = waits::begin(Cause::MemoryQueue, None);
         let outcome = match (outcome.try_recv(), need.deadline) {
             (Ok(outcome), _) => Some(outcome),
             (Err(_), Some(deadline)) => timeout_at(deadline, outcome).await.ok().and_then(Result::ok),

@@ -8,6 +8,7 @@ use tensorkeel_protocol::residency::{Admission, Demand, TicketId};
 use tokio::time::{Instant, timeout_at};
 
 use super::Memory;
+use crate::waits::{self, Cause};
 
 /// It waits to be let in, or counts against those that do, until it is dropped.
 pub(crate) struct Ticket {
@@ -107,6 +108,7 @@ impl Ticket {
 
     /// Waits to be let in, but no longer than `until`.
     pub(crate) async fn wait(&self, until: Instant) {
+        let _wait = waits::begin(Cause::FetchQueue, None);
         let Memory { residency, clock, admission_changed, .. } = &*self.memory;
         while Instant::now() < until {
             let now = clock.now();

@@ -294,7 +294,7 @@ impl Fetcher {
     fn conclude(&self, source: NodeId, chunk: ChunkId, outcome: Outcome) {
         match outcome {
             Outcome::Arrived(arrived) => {
-                self.promises.note_origin(&arrived, Origin::Peer);
+                self.promises.note_origin(&arrived, Origin::Peer, Some(source));
                 self.fetched_bytes.update(|bytes| bytes + u64::from(arrived.bytes()));
                 self.settle(chunk, Ok(arrived));
             }
