@@ -1,11 +1,74 @@
 #!/usr/bin/env python3
 """Write one of Estuary's workloads as a trace. README.md describes them."""
 
+import math
 from random import Random
+from statistics import NormalDist
 
-from generate import GIB, KIB, MIB, Trace, add_agents, add_recorded_agents, main, read_data, workday
+from generate import (
+    GIB,
+    HOST_CHANGE,
+    KIB,
+    MIB,
+    ROUTER_FILL,
+    Trace,
+    add_agents,
+    add_recorded_agents,
+    main,
+    read_data,
+    workday,
+)
 
 STATE_BLOCKS = 24  # 48 MiB at full size
+# A median of 195,000 tokens, a p90 of 521,000, and at most a million.
+MEDIAN_BLOCKS, SPREAD, LONGEST = 3050, 0.767, 15_600
+
+
+def agents(
+    rng: Random, load: float, hosts: int = 8, memory: int = 12 * GIB, sessions: int = 24, seconds: int = 60
+) -> Trace:
+    """A quarter of an agent host: 2 cores for 8, blocks of 512 KiB for 2 MiB, and 100 Gbit/s for 400."""
+    trace = Trace(
+        hosts,
+        512 * KIB,
+        memory,
+        12_500_000_000,
+        contents="fp8",
+        ranks=8,
+        host_cores=2,
+        real_block_bytes=2 * MIB,
+    )
+    draws = (NormalDist().inv_cdf((it + 0.5) / sessions) for it in range(sessions))
+    blocks = sorted(
+        (min(round(MEDIAN_BLOCKS * math.exp(SPREAD * it)), LONGEST) for it in draws), reverse=True
+    )
+    homes: list[int] = []
+    used = [0] * hosts
+    for session, count in enumerate(blocks):
+        homes.append(used.index(min(used)))
+        used[homes[-1]] += count
+        trace.add(None, "turn", session=session, host=homes[-1], append=count)
+    t, last, least_pause = 0.0, [-1.0] * sessions, 0.35
+    while (t := t + rng.expovariate(4 * load * hosts)) < seconds:
+        rested = [it for it in range(sessions) if last[it] <= t - least_pause]
+        session = rng.choice(rested) if rested else last.index(min(last))
+        home, context = homes[session], blocks[session]
+        used[home] -= context
+        others = [
+            it for it in range(hosts) if it != home and used[it] + context < ROUTER_FILL * trace.host_blocks
+        ]
+        if others and rng.random() < HOST_CHANGE:
+            homes[session] = rng.choice(others)
+        # Every other turn at home finds its context in the GPU.
+        held = {"held": context} if homes[session] == home and len(trace.events) % 2 else {}
+        last[session], blocks[session] = t, context + 10
+        used[homes[session]] += blocks[session]
+        trace.add(t, "turn", session=session, host=homes[session], append=10, **held)
+    return trace
+
+
+def agents_small(rng: Random, load: float) -> Trace:
+    return agents(rng, load, hosts=4, memory=17 * GIB // 2, sessions=8, seconds=30)
 
 
 def hybrid(rng: Random, load: float) -> Trace:
@@ -144,4 +207,18 @@ def training(rng: Random, load: float) -> Trace:
 
 
 if __name__ == "__main__":
-    main((hybrid, forks, losses, losses_of_four, archive, estuary, estuary_turnover, training), __doc__)
+    main(
+        (
+            agents,
+            agents_small,
+            hybrid,
+            forks,
+            losses,
+            losses_of_four,
+            archive,
+            estuary,
+            estuary_turnover,
+            training,
+        ),
+        __doc__,
+    )

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{Key, MAX_BLOCK_BYTES, Namespace, Version};
+use tensorkeel_core::{Key, KeyList, KeyListBuilder, MAX_BLOCK_BYTES, Namespace, Version};
 
 pub(crate) const NAMESPACE: &str = "bench";
 
@@ -162,6 +162,14 @@ impl Contents {
     /// A block in the form that the client takes.
     pub(crate) fn block(&self, key: KeySerial, bytes: BytesSerial) -> (Key, Bytes) {
         (self.client_key(key), Bytes::from_static(self.bytes(bytes)))
+    }
+
+    pub(crate) fn key_list(&self, serials: impl Iterator<Item = KeySerial>, len: u32) -> KeyList {
+        let mut keys = KeyListBuilder::with_capacity(len as usize);
+        serials
+            .take(len as usize)
+            .for_each(|serial| keys.push(&self.key(serial)).expect("32 bytes make a key"));
+        keys.finish()
     }
 
     pub(crate) fn client_key(&self, serial: KeySerial) -> Key {

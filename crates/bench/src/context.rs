@@ -3,7 +3,6 @@
 //! Blocks written together have consecutive serial numbers, so a block costs only its version.
 
 use bytes::Bytes;
-use tensorkeel_client::Prompt;
 use tensorkeel_core::{Key, Namespace, Version};
 
 use crate::contents::{BytesSerial, Contents, KeySerial, NAMESPACE};
@@ -179,23 +178,6 @@ impl Context {
             bytes: BytesSerial(bytes),
             version: Some(version),
         })
-    }
-}
-
-/// The stored blocks of a context, as a turn asks for them.
-pub(crate) struct Stored<'a>(pub(crate) &'a Context, pub(crate) &'a Contents);
-
-impl Prompt for Stored<'_> {
-    fn blocks(&self) -> u32 {
-        self.0.stored_len()
-    }
-
-    fn keys_from(&self, position: u32) -> impl Iterator<Item = Key> {
-        self.0.expected(position).map(|block| Key::new(&self.1.key(block.key)).expect("it has 32 bytes"))
-    }
-
-    fn versions(&self) -> Option<&[Version]> {
-        Some(self.0.versions())
     }
 }
 

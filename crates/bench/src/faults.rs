@@ -114,7 +114,7 @@ impl Faults {
         let rolling = if fault.kind == FaultKind::Stop { Some(self.rolling.lock().await) } else { None };
         let mut outage = None;
         if let Victim::Host(host) = victim {
-            self.meter.read(stage, cluster, host, LAST_READING).await;
+            self.meter.read(host, LAST_READING).await;
             let outage = outage.insert(stage.router.hit(host));
             if fault.kind == FaultKind::Retire || self.announce_stops && fault.kind == FaultKind::Stop {
                 outage.notice();
@@ -179,7 +179,7 @@ impl Faults {
         let read = async {
             loop {
                 sleep(LAST_READING).await;
-                meter.read(stage, cluster, host, LAST_READING).await;
+                meter.read(host, LAST_READING).await;
             }
         };
         let mishap = tokio::select! {

@@ -4,11 +4,13 @@
 //! an engine on each host, uses only the public client with its default settings, and never shows the
 //! trace to the nodes. It is open loop: its own lateness is reported, and counts against the layer.
 
+mod breakdown;
 mod contents;
 mod context;
 mod faults;
 mod groups;
 mod keys;
+mod load;
 mod meter;
 mod order;
 mod pace;
@@ -36,11 +38,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
-use tensorkeel_cluster::{ClusterError, ClusterOptions, LocalCluster};
+use tensorkeel_cluster::{ClusterError, ClusterOptions, Cores, LocalCluster};
 
+pub use breakdown::{Breakdown, Spread, Turns, Use, Waited};
 pub use groups::Groups;
 pub use record::{Errors, FETCH_LIMIT, Phases};
 pub use report::{Report, Waits};
@@ -61,7 +63,7 @@ pub struct Options {
     pub verify: Verify,
     /// Where to write each turn's wait and its phases, as JSON Lines.
     pub turns_file: Option<PathBuf>,
-    /// How many threads run the engines. By default one for every two cores, up to 16.
+    /// How many threads run the engines. By default one for every two cores, up to 16. A host with its own cores has its own.
     pub threads: Option<usize>,
     /// Does not tell the layer which key a request's new ones follow.
     pub withhold_after: bool,
@@ -121,6 +123,16 @@ pub enum BenchError {
         /// The last error.
         error: tensorkeel_core::Error,
     },
+    /// The trace's hosts cannot have their processors.
+    #[error(
+        "the hosts need {needed} processors and the replayer at least one, but only {allowed} may be used"
+    )]
+    Cores {
+        /// By all hosts together.
+        needed: usize,
+        /// For this process.
+        allowed: usize,
+    },
     /// The trace cannot be replayed in shares as asked, or the parts do not fit together.
     #[error("{0}")]
     Share(String),
@@ -139,6 +151,16 @@ pub enum BenchError {
 }
 
 impl Trace {
+    /// The processors for so many of its hosts on this machine, if they have their own. One must be left for the replayer.
+    pub fn cores(&self, hosts: usize) -> Result<Vec<Cores>, BenchError> {
+        let Some(each) = self.header.host_cores.map(usize::from) else { return Ok(Vec::new()) };
+        let (Cores(allowed), needed) = (Cores::allowed()?, hosts.saturating_mul(each));
+        if needed >= allowed.len() {
+            return Err(BenchError::Cores { needed, allowed: allowed.len() });
+        }
+        Ok(allowed.chunks(each).take(hosts).map(|cores| Cores(cores.into())).collect())
+    }
+
     /// The cluster that fits this trace, or why there is no point in starting it.
     pub fn cluster_options(&self) -> Result<ClusterOptions, BenchError> {
         Ok(ClusterOptions {
@@ -148,7 +170,8 @@ impl Trace {
             link_bytes_per_s: self.header.link_bytes_per_s,
             disk_bytes: self.header.host_disk_bytes.unwrap_or(0),
             disk_bytes_per_s: self.header.disk_bytes_per_s,
-            node_args: self.header.rail_args().collect(),
+            host_cores: self.cores(self.header.hosts)?,
+            node_args: self.header.node_args(),
             ..ClusterOptions::default()
         })
     }
@@ -165,22 +188,13 @@ impl Bench {
         let turns_file = options.turns_file.as_ref().map(File::create).transpose()?;
         let progress = progress_bar(&options, "set-up", trace.setup.len() as u64, "events");
         let seconds = trace.duration().as_secs_f64().ceil() as u64;
-        let threads = Threads::start(options.threads, trace.header.hosts)?;
+        let threads = Threads::start(options.threads, trace.header.hosts, cluster.host_cores())?;
         let connect = |host| {
-            // A connection is driven by the runtime on which it was made.
-            let cluster = cluster.clone();
-            // The replayer checks the bytes itself, and must see wrong ones to count them.
-            let (connecting, client) =
-                async move { cluster.connect(host).await.map(|it| it.unverified()) }.remote_handle();
-            threads.spawn(host, connecting);
-            client
+            let socket = cluster.socket(host).expect("the cluster fits the trace");
+            threads.run(host, ranks::connect(socket, trace.header.ranks()))
         };
-        let clients = try_join_all(
-            (0..trace.header.hosts)
-                .map(|host| try_join_all((0..trace.header.ranks()).map(|_| connect(host)))),
-        )
-        .await?;
-        let replay = Replay::new(Stage::new(trace, clients, threads, &options)?, cluster, &options);
+        let clients = try_join_all((0..trace.header.hosts).map(connect)).await?;
+        let replay = Replay::new(Stage::new(trace, clients, threads, &options)?, cluster, &options)?;
         let bench = Self { replay, options, turns_file, seconds };
         bench.replay.set_up(&progress).await?;
         Ok(bench)

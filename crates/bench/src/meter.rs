@@ -6,189 +6,256 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tensorkeel_client::{Client, NodeStatus};
-use tensorkeel_cluster::LocalCluster;
+use tensorkeel_client::Client;
+use tensorkeel_cluster::{Cores, LocalCluster};
+use tensorkeel_core::Name;
+use tensorkeel_core::engine::{CallRecord, Cause};
 
-use crate::stage::Stage;
 use crate::trace::{Header, Host};
 
 /// Short enough that the timed part starts within a second of the end of set-up.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 const ARENA: &str = "/memfd:tensorkeel-arena";
 
-/// The latest reading of every process that has run on each host.
-pub(crate) struct Meter(Vec<Mutex<BTreeMap<u32, Reading>>>);
+/// Reads the nodes on this machine.
+pub(crate) struct Meter(pub(crate) Vec<Gauge>);
 
-#[derive(Default)]
-struct Reading {
-    cpu: Duration,
-    payload_cpu: Duration,
-    status: NodeStatus,
+/// Reads one host.
+pub(crate) struct Gauge {
+    host: Host,
+    client: Client,
+    process: Process,
+    cores: Cores,
+    /// The latest reading of every process that has run there.
+    lives: Mutex<BTreeMap<u32, Counters>>,
 }
+
+/// Who knows a node's process.
+pub(crate) enum Process {
+    Local(Arc<LocalCluster>),
+    Listening(PathBuf),
+}
+
+/// Something that only grows.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Counter {
+    /// The processor time of the control thread, and of the node's other threads.
+    ControlUs,
+    PayloadUs,
+    /// How long the control thread has waited for a processor.
+    ControlDelayUs,
+    /// The time of the host's processors: all of it, what was used, and what other virtual machines took.
+    Ticks,
+    BusyTicks,
+    StolenTicks,
+    SentBytes,
+    DiskWrittenBytes,
+    DiskReadBytes,
+    MetadataRequests,
+    Takeovers,
+    DirectoryRequests,
+    Connections,
+    AllMessages,
+    Messages(String),
+    WaitedUs(Cause),
+    /// A bucket of the control thread's lag.
+    Lag(usize),
+}
+
+/// What is absent is zero.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(Counter, u64)>", into = "Vec<(Counter, u64)>")]
+pub(crate) struct Counters(BTreeMap<Counter, u64>);
 
 /// Every host's counters at one moment, summed over its lives.
 #[derive(Clone, Default)]
 pub(crate) struct Totals {
-    cpu: Duration,
-    payload_cpu: Duration,
-    sent_messages: u64,
+    hosts: Vec<Counters>,
     replayer_cpu: Duration,
-    sent_bytes: u64,
-    disk_written_bytes: u64,
-    disk_read_bytes: u64,
-    metadata_requests: u64,
-    takeovers: u64,
-    directory_requests: Vec<u64>,
 }
 
 /// What was used between the start and the end.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
-    pub(crate) cpu: Duration,
-    /// The part of that which was not on the control threads.
-    pub(crate) payload_cpu: Duration,
-    pub(crate) sent_messages: u64,
+    pub(crate) hosts: Vec<HostUsage>,
     pub(crate) replayer_cpu: Duration,
-    pub(crate) sent_bytes: u64,
-    pub(crate) metadata_requests: u64,
-    pub(crate) takeovers: u64,
-    /// These two include set-up.
-    pub(crate) disk_written_bytes: u64,
-    pub(crate) disk_read_bytes: u64,
-    /// For each host, in the second half.
-    pub(crate) late_directory_requests: Vec<u64>,
     /// At the end.
     pub(crate) overhead_bytes: u64,
 }
 
-impl Meter {
-    pub(crate) fn new(hosts: usize) -> Self {
-        Self((0..hosts).map(|_| Mutex::default()).collect())
-    }
+/// The same for one host.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HostUsage {
+    pub(crate) host: Host,
+    pub(crate) node: Name,
+    pub(crate) timed: Counters,
+    /// With set-up.
+    pub(crate) whole: Counters,
+    /// In the second half.
+    pub(crate) late: Counters,
+    /// Its node's records of the calls of timed turns.
+    pub(crate) calls: Vec<CallRecord>,
+}
 
+impl Meter {
     /// Reads one node, as far as it can be read within `timeout`.
-    pub(crate) async fn read(&self, stage: &Stage, cluster: &LocalCluster, host: Host, timeout: Duration) {
-        let Ok(pid) = cluster.pid(host) else { return };
-        if let Some((cpu, payload_cpu)) = node_times(pid) {
-            let mut lives = self.0[host].lock();
-            let life = lives.entry(pid).or_default();
-            (life.cpu, life.payload_cpu) = (cpu, payload_cpu);
-        }
-        if let Ok(status) = stage.engines[host].client.with_timeout(timeout).status().await
-            && cluster.pid(host).is_ok_and(|now| now == pid)
-        {
-            self.0[host].lock().entry(pid).or_default().status = status;
-        }
+    pub(crate) async fn read(&self, host: Host, timeout: Duration) {
+        join_all(self.0.iter().filter(|gauge| gauge.host == host).map(|gauge| gauge.read(timeout))).await;
     }
 
     /// What each host has sent in all its lives. Faulty hosts are not asked, and their last reading stands.
-    pub(crate) async fn sent_bytes(&self, stage: &Stage, cluster: &LocalCluster) -> Vec<u64> {
-        let healthy = (0..self.0.len()).filter(|&host| stage.router.is_healthy(host));
-        join_all(healthy.map(|host| self.read(stage, cluster, host, STATUS_TIMEOUT))).await;
-        self.0.iter().map(|lives| lives.lock().values().map(|life| life.status.sent_bytes).sum()).collect()
+    pub(crate) async fn sent_bytes(&self, is_healthy: impl Fn(Host) -> bool) -> Vec<u64> {
+        join_all(self.0.iter().filter(|it| is_healthy(it.host)).map(|it| it.read(STATUS_TIMEOUT))).await;
+        self.0.iter().map(|gauge| gauge.sum().get(Counter::SentBytes)).collect()
     }
 
     /// Reads all nodes.
-    pub(crate) async fn totals(&self, stage: &Stage, cluster: &LocalCluster) -> Totals {
-        let replayer_cpu = cpu_time(std::process::id()).unwrap_or_default();
-        join_all((0..self.0.len()).map(|host| self.read(stage, cluster, host, STATUS_TIMEOUT))).await;
-        let each = |counter: fn(&NodeStatus) -> u64| {
-            self.0
-                .iter()
-                .map(move |lives| lives.lock().values().map(|life| counter(&life.status)).sum::<u64>())
+    pub(crate) async fn totals(&self) -> Totals {
+        let (replayer_cpu, ticks) = (cpu_time(std::process::id()).unwrap_or_default(), processors_ticks());
+        join_all(self.0.iter().map(|gauge| gauge.read(STATUS_TIMEOUT))).await;
+        let of = |gauge: &Gauge| {
+            Counters::sum(gauge.cores.0.iter().filter_map(|core| ticks.get(core)).chain([&gauge.sum()]))
         };
-        let time = |time: fn(&Reading) -> Duration| {
-            self.0.iter().map(|lives| lives.lock().values().map(time).sum::<Duration>()).sum()
+        Totals { hosts: self.0.iter().map(of).collect(), replayer_cpu }
+    }
+
+    /// The first totals are from before set-up. The nodes must still be running, since their memory is measured now.
+    pub(crate) async fn usage(&self, [before, start, half, end]: &[Totals; 4]) -> Usage {
+        let of = async |(place, gauge): (usize, &Gauge)| {
+            let since = |earlier: &Totals| end.hosts[place].since(earlier.hosts.get(place));
+            let mut calls = gauge.client.with_timeout(STATUS_TIMEOUT * 4).calls().await.unwrap_or_default();
+            calls.retain(|call| call.request_id != 0);
+            let (host, node) = (gauge.host, gauge.client.node());
+            let usage =
+                HostUsage { host, node, timed: since(start), whole: since(before), late: since(half), calls };
+            (usage, gauge.pid().await.and_then(Memory::of))
         };
-        Totals {
-            cpu: time(|life| life.cpu),
-            payload_cpu: time(|life| life.payload_cpu),
-            sent_messages: each(|status| status.sent_messages).sum(),
-            replayer_cpu,
-            sent_bytes: each(|status| status.sent_bytes).sum(),
-            disk_written_bytes: each(|status| status.disk_written_bytes).sum(),
-            disk_read_bytes: each(|status| status.disk_read_bytes).sum(),
-            metadata_requests: each(|status| status.metadata_requests).sum(),
-            takeovers: each(|status| status.takeovers).sum(),
-            directory_requests: each(|status| status.directory_requests).collect(),
+        let (hosts, memory): (_, Vec<_>) =
+            join_all(self.0.iter().enumerate().map(of)).await.into_iter().unzip();
+        let memory = || memory.iter().flatten();
+        Usage {
+            hosts,
+            replayer_cpu: end.replayer_cpu.saturating_sub(start.replayer_cpu),
+            overhead_bytes: memory().map(|node| node.own_bytes).sum::<u64>()
+                + memory().map(|node| node.program_bytes).max().unwrap_or(0),
         }
+    }
+}
+
+impl Gauge {
+    /// A host without `cores` of its own has those of this thread.
+    pub(crate) fn new(
+        host: Host,
+        client: Client,
+        process: Process,
+        cores: Option<&Cores>,
+    ) -> std::io::Result<Self> {
+        Ok(Self {
+            host,
+            client,
+            process,
+            cores: cores.cloned().map_or_else(Cores::allowed, Ok)?,
+            lives: Mutex::default(),
+        })
+    }
+
+    async fn read(&self, timeout: Duration) {
+        let Some(pid) = self.pid().await else { return };
+        let note = |counters: Vec<_>| self.lives.lock().entry(pid).or_default().0.extend(counters);
+        note(node_times(pid).unwrap_or_default());
+        let client = self.client.with_timeout(timeout);
+        let Ok((status, timings)) = tokio::try_join!(client.status(), client.timings()) else { return };
+        if self.pid().await != Some(pid) {
+            return;
+        }
+        let mut counters = vec![
+            (Counter::SentBytes, status.sent_bytes),
+            (Counter::DiskWrittenBytes, status.disk_written_bytes),
+            (Counter::DiskReadBytes, status.disk_read_bytes),
+            (Counter::MetadataRequests, status.metadata_requests),
+            (Counter::Takeovers, status.takeovers),
+            (Counter::DirectoryRequests, status.directory_requests),
+            (Counter::AllMessages, status.sent_messages),
+            (Counter::Connections, timings.connections),
+        ];
+        counters
+            .extend(timings.sent_messages.into_iter().map(|(kind, count)| (Counter::Messages(kind), count)));
+        counters.extend(timings.waited_us.into_iter().map(|(cause, us)| (Counter::WaitedUs(cause), us)));
+        counters.extend((0..).map(Counter::Lag).zip(timings.control_lag.buckets));
+        note(counters);
+    }
+
+    fn sum(&self) -> Counters {
+        Counters::sum(self.lives.lock().values())
+    }
+
+    async fn pid(&self) -> Option<u32> {
+        match &self.process {
+            Process::Local(cluster) => cluster.pid(self.host).ok(),
+            Process::Listening(socket) => {
+                let stream = tokio::net::UnixStream::connect(socket).await.ok()?;
+                stream.peer_cred().ok()?.pid()?.try_into().ok()
+            }
+        }
+    }
+}
+
+impl Counters {
+    pub(crate) fn sum<'a>(all: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::default();
+        for (counter, count) in all.into_iter().flat_map(Self::iter) {
+            *sum.0.entry(counter.clone()).or_default() += count;
+        }
+        sum
+    }
+
+    pub(crate) fn get(&self, counter: Counter) -> u64 {
+        self.0.get(&counter).copied().unwrap_or(0)
+    }
+
+    /// Those that are not zero.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&Counter, u64)> {
+        self.0.iter().map(|(counter, count)| (counter, *count)).filter(|(_, count)| *count > 0)
+    }
+
+    fn since(&self, earlier: Option<&Self>) -> Self {
+        let before = |counter: &Counter| earlier.map_or(0, |it| it.get(counter.clone()));
+        Self(
+            self.iter()
+                .map(|(counter, count)| (counter.clone(), count.saturating_sub(before(counter))))
+                .collect(),
+        )
+    }
+}
+
+impl From<Vec<(Counter, u64)>> for Counters {
+    fn from(counters: Vec<(Counter, u64)>) -> Self {
+        Self(counters.into_iter().collect())
+    }
+}
+
+impl From<Counters> for Vec<(Counter, u64)> {
+    fn from(counters: Counters) -> Self {
+        counters.0.into_iter().collect()
     }
 }
 
 impl Totals {
-    /// A new reading of the one node at `socket`. What cannot be read stays as it was.
-    pub(crate) async fn again(&self, client: &Client, socket: &Path) -> Self {
-        let (cpu, payload_cpu) =
-            Self::pid(socket).await.and_then(node_times).unwrap_or((self.cpu, self.payload_cpu));
-        let mut totals = Self {
-            cpu,
-            payload_cpu,
-            replayer_cpu: cpu_time(std::process::id()).unwrap_or_default(),
-            ..self.clone()
-        };
-        if let Ok(status) = client.with_timeout(STATUS_TIMEOUT).status().await {
-            totals.sent_messages = status.sent_messages;
-            (totals.sent_bytes, totals.metadata_requests) = (status.sent_bytes, status.metadata_requests);
-            (totals.disk_written_bytes, totals.disk_read_bytes) =
-                (status.disk_written_bytes, status.disk_read_bytes);
-            (totals.takeovers, totals.directory_requests) =
-                (status.takeovers, vec![status.directory_requests]);
-        }
-        totals
-    }
-
-    /// Takes from a `later` reading what a host goes on doing for others after its own last event.
-    pub(crate) fn take_transfers(&mut self, later: &Self) {
-        (self.sent_bytes, self.sent_messages) = (later.sent_bytes, later.sent_messages);
-        (self.disk_written_bytes, self.disk_read_bytes) = (later.disk_written_bytes, later.disk_read_bytes);
-    }
-
-    /// The process that listens at `socket`.
-    pub(crate) async fn pid(socket: &Path) -> Option<u32> {
-        let stream = tokio::net::UnixStream::connect(socket).await.ok()?;
-        stream.peer_cred().ok()?.pid()?.try_into().ok()
-    }
-}
-
-impl Usage {
-    /// Adds what another machine used.
-    pub(crate) fn absorb(&mut self, other: &Self) {
-        self.cpu += other.cpu;
-        self.payload_cpu += other.payload_cpu;
-        self.sent_messages += other.sent_messages;
-        self.replayer_cpu += other.replayer_cpu;
-        self.sent_bytes += other.sent_bytes;
-        self.disk_written_bytes += other.disk_written_bytes;
-        self.disk_read_bytes += other.disk_read_bytes;
-        self.metadata_requests += other.metadata_requests;
-        self.takeovers += other.takeovers;
-        self.late_directory_requests.extend(&other.late_directory_requests);
-        self.overhead_bytes += other.overhead_bytes;
-    }
-
-    /// `before` is from before set-up. The nodes must still be running, since their memory is measured now.
-    pub(crate) fn new([before, start, half, end]: [Totals; 4], pids: impl IntoIterator<Item = u32>) -> Self {
-        let late = end.directory_requests.iter().zip(&half.directory_requests);
-        let memory: Vec<_> = pids.into_iter().filter_map(Memory::of).collect();
-        Self {
-            cpu: end.cpu.saturating_sub(start.cpu),
-            payload_cpu: end.payload_cpu.saturating_sub(start.payload_cpu),
-            sent_messages: end.sent_messages.saturating_sub(start.sent_messages),
-            replayer_cpu: end.replayer_cpu.saturating_sub(start.replayer_cpu),
-            sent_bytes: end.sent_bytes.saturating_sub(start.sent_bytes),
-            disk_written_bytes: end.disk_written_bytes.saturating_sub(before.disk_written_bytes),
-            disk_read_bytes: end.disk_read_bytes.saturating_sub(before.disk_read_bytes),
-            metadata_requests: end.metadata_requests.saturating_sub(start.metadata_requests),
-            takeovers: end.takeovers.saturating_sub(start.takeovers),
-            late_directory_requests: late.map(|(end, half)| end.saturating_sub(*half)).collect(),
-            overhead_bytes: memory.iter().map(|node| node.own_bytes).sum::<u64>()
-                + memory.iter().map(|node| node.program_bytes).max().unwrap_or(0),
+    /// Takes from a `later` reading what hosts go on doing for others after their own last events.
+    pub(crate) fn take_transfers(&mut self, later: Self) {
+        use Counter::{AllMessages, DiskReadBytes, DiskWrittenBytes, Messages, SentBytes};
+        for (own, Counters(mut later)) in self.hosts.iter_mut().zip(later.hosts) {
+            later.retain(|it, _| {
+                matches!(it, SentBytes | AllMessages | Messages(_) | DiskWrittenBytes | DiskReadBytes)
+            });
+            own.0.append(&mut later);
         }
     }
 }
@@ -239,10 +306,33 @@ impl Memory {
     }
 }
 
-/// A node's processor time, and the part of it that was not on its first thread, which is the control thread.
-fn node_times(pid: u32) -> Option<(Duration, Duration)> {
+/// A node's first thread is its control thread.
+fn node_times(pid: u32) -> Option<Vec<(Counter, u64)>> {
     let (control, all) = (time_in(&format!("/proc/{pid}/task/{pid}/stat"))?, cpu_time(pid)?);
-    Some((all, all.saturating_sub(control)))
+    let schedule = fs::read_to_string(format!("/proc/{pid}/task/{pid}/schedstat")).unwrap_or_default();
+    let delay = Duration::from_nanos(schedule.split(' ').nth(1).and_then(|ns| ns.parse().ok()).unwrap_or(0));
+    let times = [
+        (Counter::ControlUs, control),
+        (Counter::PayloadUs, all.saturating_sub(control)),
+        (Counter::ControlDelayUs, delay),
+    ];
+    Some(times.map(|(counter, time)| (counter, time.as_micros() as u64)).into())
+}
+
+/// How each processor has spent its time.
+fn processors_ticks() -> BTreeMap<usize, Counters> {
+    let of = |line: &str| {
+        let mut fields = line.strip_prefix("cpu")?.split(' ').map(|field| field.parse::<u64>().ok());
+        let (core, ticks) = (fields.next()??, fields.take(8).collect::<Option<Vec<_>>>()?);
+        let ([_, _, _, idle, on_disk, _, _, stolen], all) =
+            (*ticks.first_chunk()?, ticks.iter().sum::<u64>());
+        let busy = all - idle - on_disk - stolen;
+        Some((
+            core as usize,
+            vec![(Counter::Ticks, all), (Counter::BusyTicks, busy), (Counter::StolenTicks, stolen)].into(),
+        ))
+    };
+    fs::read_to_string("/proc/stat").unwrap_or_default().lines().filter_map(of).collect()
 }
 
 /// The user and system time of all of a process's threads, those that have ended too.
@@ -268,11 +358,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn disks_count_from_before_set_up_and_traffic_from_after_it() {
-        let totals =
-            |n| Totals { sent_bytes: n, disk_written_bytes: n, disk_read_bytes: 2 * n, ..Totals::default() };
-        let usage = Usage::new([1, 10, 50, 100].map(totals), []);
-        assert_eq!((usage.sent_bytes, usage.disk_written_bytes, usage.disk_read_bytes), (90, 99, 198));
+    fn counters_add_up_over_lives_and_count_from_an_earlier_reading() {
+        let life =
+            |sent, read| Counters::from(vec![(Counter::SentBytes, sent), (Counter::DiskReadBytes, read)]);
+        let since = Counters::sum([&life(60, 5), &life(40, 2)]).since(Some(&life(10, 0)));
+        assert_eq!(
+            [Counter::SentBytes, Counter::DiskReadBytes, Counter::Takeovers].map(|it| since.get(it)),
+            [90, 7, 0]
+        );
     }
 
     #[test]

@@ -2,22 +2,42 @@
 //!
 //! Every rank makes each call, with its share of each block's bytes. A call ends when it has ended for all.
 
-use futures::future::join_all;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use futures::future::{join_all, try_join_all};
 use smallvec::{SmallVec, smallvec};
-use tensorkeel_client::{self as client, Bytes, Client, FetchLimit, Prompt};
+use tensorkeel_client::{self as client, Block, Bytes, Client, FetchLimit};
 use tensorkeel_core::engine::Part;
-use tensorkeel_core::{Error, Key, Result, Version};
+use tensorkeel_core::{Error, Key, KeyList, Result, Version};
 
 use crate::contents::NAMESPACE;
 
 /// One for each rank, in their order.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Ranks<T>(SmallVec<[T; 1]>);
 
 pub(crate) type Cache = Ranks<client::Cache>;
 pub(crate) type Session = Ranks<client::Session>;
 pub(crate) type Turn = Ranks<client::Turn>;
-pub(crate) type Blocks = Ranks<client::Blocks>;
+pub(crate) type Stream = Ranks<Source>;
+pub(crate) type Blocks = Ranks<Batches>;
+
+/// Where one rank's blocks come from.
+pub(crate) enum Source {
+    Turn(Box<client::TurnStream>),
+    Keys(Box<client::Stream>),
+    Ended,
+}
+
+/// What one rank's stream has given, each batch with the position of its first block.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Batches(SmallVec<[(u32, client::Blocks); 1]>);
+
+/// A connection for each rank. They are driven by the runtime on which they are made.
+pub(crate) async fn connect(socket: PathBuf, ranks: u32) -> Result<Vec<Client>> {
+    try_join_all((0..ranks).map(|_| Client::connect(&socket))).await
+}
 
 impl<T> Ranks<T> {
     /// The rank that makes the calls which need only one.
@@ -48,22 +68,24 @@ impl<T> Ranks<T> {
     }
 }
 
-impl<T> From<T> for Ranks<T> {
-    fn from(only: T) -> Self {
-        Self(smallvec![only])
-    }
-}
-
 impl Cache {
     pub(crate) fn new(clients: &[Client]) -> Result<Self> {
         let cache = |(rank, client): (_, &Client)| {
-            Ok(client.cache(NAMESPACE)?.for_rank(rank, clients.len() as u32)?.for_any_ranks())
+            Ok(client
+                .cache(NAMESPACE)?
+                .for_rank(rank, clients.len() as u32)?
+                .for_any_ranks()
+                .checked_on_load())
         };
         (0..).zip(clients).map(cache).collect::<Result<_>>().map(Self)
     }
 
     pub(crate) fn with_fetch_limit(&self, limit: Option<FetchLimit>) -> Self {
         Self(self.each(|_, cache| cache.with_fetch_limit(limit)))
+    }
+
+    pub(crate) fn traced(&self, request_id: u64) -> Self {
+        Self(self.each(|_, cache| cache.traced(request_id)))
     }
 
     pub(crate) async fn turn(&self, name: &str) -> Result<Turn> {
@@ -83,8 +105,9 @@ impl Cache {
         Ranks::of(self.each(|_, cache| cache.fork_exact(parent, child, versions))).await
     }
 
-    pub(crate) async fn resolve(&self, keys: &[Key]) -> Result<Blocks> {
-        Ranks::of(self.each(|_, cache| cache.resolve(keys))).await
+    pub(crate) fn stream(&self, keys: &KeyList) -> Result<Stream> {
+        let stream = |cache: &client::Cache| Ok(Source::Keys(cache.stream(keys.clone(), None)?.into()));
+        self.0.iter().map(stream).collect::<Result<_>>().map(Ranks)
     }
 
     pub(crate) async fn put_after(
@@ -117,12 +140,14 @@ impl Turn {
         self.0.iter().any(client::Turn::has_diverged)
     }
 
-    pub(crate) fn session(&self) -> Option<Session> {
-        self.0.iter().map(client::Turn::session).collect::<Option<_>>().map(Ranks)
+    /// How many blocks its session has, unless it has fallen back.
+    pub(crate) fn listed(&self) -> u32 {
+        self.first().session().map_or(0, |handle| handle.len())
     }
 
-    pub(crate) async fn resolve_early(&self, prompt: &impl Prompt, at_least: u32) -> Result<Blocks> {
-        Ranks::of(self.each(|_, turn| turn.resolve_early(prompt, at_least))).await
+    pub(crate) fn stream(&self, keys: &KeyList) -> Stream {
+        let stream = |turn: &client::Turn| Source::Turn(turn.stream(keys.clone()).into());
+        Ranks(self.each(|_, turn| if keys.is_empty() { Source::Ended } else { stream(turn) }))
     }
 
     pub(crate) async fn append(&self, at: u32, blocks: &[(Key, Bytes)]) -> Result<Vec<Version>> {
@@ -130,18 +155,70 @@ impl Turn {
     }
 }
 
+impl Stream {
+    /// Adds a batch to `blocks` for each rank that has the fewest. Gives whether all may yet get more.
+    pub(crate) async fn advance(&mut self, blocks: &mut Blocks) -> Result<bool> {
+        blocks.0.resize_with(self.0.len(), Batches::default);
+        let fewest = blocks.len();
+        let last = self.0.iter_mut().zip(&mut blocks.0).filter(|(_, batches)| batches.len() == fewest);
+        Ranks::of(last.map(|(source, batches)| source.add_to(batches)).collect()).await?;
+        let (mut ranks, fewest) = (self.0.iter().zip(&blocks.0), blocks.len());
+        Ok(!ranks.any(|(source, batches)| matches!(source, Source::Ended) && batches.len() == fewest))
+    }
+}
+
+impl Source {
+    async fn add_to(&mut self, batches: &mut Batches) -> Result<()> {
+        let batch = match self {
+            Self::Turn(stream) => Box::pin(stream.next()).await?,
+            Self::Keys(stream) => Box::pin(stream.next()).await?,
+            Self::Ended => None,
+        };
+        if batch.as_ref().is_none_or(|batch| batch.arriving() == 0) {
+            *self = Self::Ended;
+        }
+        let start = batches.len();
+        batches.0.extend(batch.map(|batch| (start, batch)));
+        Ok(())
+    }
+}
+
 impl Blocks {
     /// How many blocks all ranks have.
     pub(crate) fn len(&self) -> u32 {
-        self.0.iter().map(client::Blocks::len).min().unwrap_or(0)
-    }
-
-    pub(crate) fn arriving(&self) -> u32 {
-        self.0.iter().map(client::Blocks::arriving).max().unwrap_or(0)
+        self.0.iter().map(Batches::len).min().unwrap_or(0)
     }
 
     pub(crate) fn shed(&self) -> bool {
-        self.0.iter().any(client::Blocks::shed)
+        self.0.iter().any(|batches| batches.0.last().is_some_and(|(_, batch)| batch.shed()))
+    }
+}
+
+impl Batches {
+    fn len(&self) -> u32 {
+        self.0.last().map_or(0, |(start, batch)| start + batch.len())
+    }
+
+    /// The batches that have any of `positions`: where each begins, and which of its own positions those are.
+    pub(crate) fn within(
+        &self,
+        positions: Range<u32>,
+    ) -> impl Iterator<Item = (u32, &client::Blocks, Range<u32>)> {
+        self.0.iter().filter_map(move |(start, batch)| {
+            let own = |position: u32| position.saturating_sub(*start).min(batch.len());
+            Some((*start, batch, own(positions.start)..own(positions.end))).filter(|it| !it.2.is_empty())
+        })
+    }
+
+    /// The same without the client's checks, for the replayer's own comparisons.
+    pub(crate) fn readable(&self, positions: Range<u32>) -> Self {
+        Self(self.within(positions).map(|(start, batch, _)| (start, batch.unverified())).collect())
+    }
+
+    /// The blocks at `positions`.
+    pub(crate) fn blocks(&self, positions: Range<u32>) -> impl Iterator<Item = Block<'_>> {
+        self.within(positions)
+            .flat_map(|(_, batch, own)| batch.iter().skip(own.start as usize).take(own.len()))
     }
 }
 

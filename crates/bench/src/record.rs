@@ -60,6 +60,8 @@ pub struct Errors {
 pub(crate) struct TurnRecord {
     /// When it was due, in seconds.
     pub(crate) t: f64,
+    /// Its calls have this number in the nodes' records. Set-up has none.
+    pub(crate) request_id: u64,
     pub(crate) session: Option<u64>,
     /// The session that it forks.
     pub(crate) source: Option<u64>,
@@ -255,7 +257,9 @@ impl Stopwatch {
     /// The clock has been running since the event was due.
     pub(crate) fn start(timing: Timing) -> Self {
         let t = timing.t.unwrap_or_default().as_secs_f64();
-        let record = TurnRecord { t, lag_ms: ms(timing.lag), ..TurnRecord::default() };
+        // Every reader of JSON keeps so many bits.
+        let request_id = timing.t.map_or(0, |_| rand::random_range(1..1 << 53));
+        let record = TurnRecord { t, request_id, lag_ms: ms(timing.lag), ..TurnRecord::default() };
         let mut watch = Self { record, due: timing.due, mark: Instant::now() };
         watch.record.phases.queue_ms = ms(watch.mark - watch.due);
         watch

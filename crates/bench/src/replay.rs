@@ -10,14 +10,14 @@ use tokio::runtime::Handle;
 
 use crate::faults::Faults;
 use crate::groups::{GroupWatch, slot_of};
-use crate::meter::{Meter, Totals, Usage, overfull_disks};
+use crate::meter::{Gauge, Meter, Process, Totals, overfull_disks};
 use crate::order::Loans;
 use crate::pace::pace;
 use crate::record::{Timing, TurnRecord};
 use crate::report::{Observed, Report};
 use crate::request::Requests;
 use crate::session::{Sessions, Submission};
-use crate::stage::Stage;
+use crate::stage::{Engine, Stage};
 use crate::trace::Op;
 use crate::weights::Models;
 use crate::{BenchError, Options};
@@ -42,9 +42,22 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub(crate) fn new(stage: Stage, cluster: Arc<LocalCluster>, options: &Options) -> Arc<Self> {
-        let (meter, stage) = (Arc::new(Meter::new(stage.engines.len())), Arc::new(stage));
-        Arc::new(Self {
+    pub(crate) fn new(
+        stage: Stage,
+        cluster: Arc<LocalCluster>,
+        options: &Options,
+    ) -> std::io::Result<Arc<Self>> {
+        let gauge = |(host, engine): (_, &Engine)| {
+            Gauge::new(
+                host,
+                engine.client.clone(),
+                Process::Local(cluster.clone()),
+                cluster.host_cores().get(host),
+            )
+        };
+        let meter = Arc::new(Meter(stage.engines.iter().enumerate().map(gauge).collect::<Result<_, _>>()?));
+        let stage = Arc::new(stage);
+        Ok(Arc::new(Self {
             sessions: Arc::new(Sessions::new(stage.clone())),
             requests: Arc::new(Requests::new(stage.clone(), options.withhold_after)),
             faults: Arc::new(Faults::new(
@@ -53,13 +66,13 @@ impl Replay {
                 meter.clone(),
                 options.announce_stops,
             )),
-            models: Arc::new(Models::new(stage.clone(), cluster.clone(), meter.clone())),
+            models: Arc::new(Models::new(stage.clone(), meter.clone())),
             unfinished: Arc::default(),
             runtime: Handle::current(),
             stage,
             cluster,
             meter,
-        })
+        }))
     }
 
     /// Starts one event. It never waits, and is called in the order of the trace.
@@ -110,11 +123,11 @@ impl Replay {
     ) -> Result<(Report, Vec<TurnRecord>), BenchError> {
         let Self { stage, cluster, meter, .. } = &**self;
         let half_time = stage.trace.duration() / 2;
-        let start = meter.totals(stage, cluster).await;
+        let start = meter.totals().await;
         let origin = Instant::now();
         let half = async {
             tokio::time::sleep_until((origin + half_time).into()).await;
-            meter.totals(stage, cluster).await
+            meter.totals().await
         };
         let events = async {
             let (replay, ahead) = (self.clone(), options.routing.hint());
@@ -125,17 +138,14 @@ impl Replay {
             let pacer = tokio::task::spawn_blocking(move || replay.pace(origin, &progress));
             pacer.await.expect("pacing does not panic");
             self.unfinished.at_most(0).await;
-            (origin.elapsed(), meter.totals(stage, cluster).await)
+            (origin.elapsed(), meter.totals().await)
         };
         let (mut groups, has_faults) = (GroupWatch::default(), GroupWatch::is_called_for(stage));
         let (half, (elapsed, end)) = tokio::select! {
             readings = async { tokio::join!(half, events) } => readings,
             () = groups.follow(stage, origin), if has_faults => unreachable!("it never ends"),
         };
-        let usage = Usage::new(
-            [Totals::default(), start, half, end],
-            (0..cluster.hosts()).filter_map(|host| cluster.pid(host).ok()),
-        );
+        let usage = meter.usage(&[Totals::default(), start, half, end]).await;
         self.sessions.finish_moves().await;
         stage.checker.finish().await;
         stage.outcome()?;

@@ -7,10 +7,11 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::Routing;
+use crate::breakdown::Breakdown;
 use crate::groups::Groups;
-use crate::meter::Usage;
+use crate::meter::{Counter, Counters, Usage};
 use crate::record::{Counts, Errors, Phases, TurnRecord};
-use crate::sample::{Sample, tail_len, to_microsecond};
+use crate::sample::{Sample, to_microsecond};
 use crate::trace::Header;
 use crate::verify::Verify;
 use crate::weights::Rollout;
@@ -42,6 +43,10 @@ pub struct Report {
     /// How long turns waited, and what they found.
     #[serde(flatten)]
     pub waits: Waits,
+    /// Where the slowest 1% spent their time, on average.
+    pub tail_phases: Phases,
+    /// Where the time went.
+    pub breakdown: Breakdown,
     /// Blocks with a wrong byte, key, version or length, set-up included.
     pub wrong_blocks: u64,
     /// New blocks appended.
@@ -105,8 +110,6 @@ pub struct Waits {
     pub p999_ms: Option<f64>,
     /// The longest wait.
     pub max_ms: Option<f64>,
-    /// Where the slowest 1% spent their time, on average.
-    pub tail_phases: Phases,
     /// Timed turns and requests.
     pub turns: usize,
     /// Those that never succeeded.
@@ -163,6 +166,11 @@ impl Report {
         let Observed { header, counts, usage, .. } = observed;
         let seconds = observed.elapsed.as_secs_f64();
         let live_blocks = counts.live_blocks.load(Relaxed).max(0) as u64;
+        let timed = Counters::sum(usage.hosts.iter().map(|host| &host.timed));
+        let with_set_up = Counters::sum(usage.hosts.iter().map(|host| &host.whole));
+        let cpu_us = timed.get(Counter::ControlUs) + timed.get(Counter::PayloadUs);
+        let waits = Waits::new(observed.turns, header, observed.half_time);
+        let breakdown = Breakdown::new(header, observed.turns, &usage.hosts, seconds, waits.floor_ms);
         Self {
             name: header.name.clone(),
             hosts: header.hosts,
@@ -172,25 +180,32 @@ impl Report {
             hint_ms: observed.routing.hint().as_millis() as u64,
             verify: observed.verify,
             seconds,
-            waits: Waits::new(observed.turns, header, observed.half_time),
+            waits,
+            tail_phases: breakdown.tail.phases,
+            breakdown,
             wrong_blocks: observed.wrong_blocks,
             created_per_s: counts.created_blocks.load(Relaxed) as f64 / seconds,
             freed_per_s: counts.freed_blocks.load(Relaxed) as f64 / seconds,
             live_blocks,
             overhead_bytes_per_block: ratio(usage.overhead_bytes, live_blocks),
-            cpu_cores: usage.cpu.as_secs_f64() / seconds,
+            cpu_cores: cpu_us as f64 / 1e6 / seconds,
             replayer_cpu_cores: usage.replayer_cpu.as_secs_f64() / seconds,
-            node_us_per_turn: ratio(usage.cpu.as_micros() as u64, observed.turns.len() as u64),
-            messages_per_turn: ratio(usage.sent_messages, observed.turns.len() as u64),
-            payload_cores_at_full_size: usage.payload_cpu.as_secs_f64() / seconds / header.hosts as f64
+            node_us_per_turn: ratio(cpu_us, observed.turns.len() as u64),
+            messages_per_turn: ratio(timed.get(Counter::AllMessages), observed.turns.len() as u64),
+            payload_cores_at_full_size: timed.get(Counter::PayloadUs) as f64
+                / 1e6
+                / seconds
+                / header.hosts as f64
                 * (FULL_BLOCK_BYTES as f64 / header.block_bytes as f64),
-            sent_bytes: usage.sent_bytes,
+            sent_bytes: timed.get(Counter::SentBytes),
             appended_bytes: counts.stored_blocks.load(Relaxed) * header.block_bytes as u64,
-            disk_written_bytes: usage.disk_written_bytes,
-            disk_read_bytes: usage.disk_read_bytes,
-            metadata_requests_per_s: usage.metadata_requests as f64 / seconds,
-            takeovers: usage.takeovers,
-            owner_skew: skew(&usage.late_directory_requests),
+            disk_written_bytes: with_set_up.get(Counter::DiskWrittenBytes),
+            disk_read_bytes: with_set_up.get(Counter::DiskReadBytes),
+            metadata_requests_per_s: timed.get(Counter::MetadataRequests) as f64 / seconds,
+            takeovers: timed.get(Counter::Takeovers),
+            owner_skew: skew(&Vec::from_iter(
+                usage.hosts.iter().map(|it| it.late.get(Counter::DirectoryRequests)),
+            )),
             moves: counts.moves.load(Relaxed),
             failed_moves: counts.failed_moves.load(Relaxed),
             failed_frees: counts.failed_frees.load(Relaxed),
@@ -225,7 +240,6 @@ impl Waits {
             p99_ms: waits.quantile(990),
             p999_ms: waits.quantile(999),
             max_ms: waits.quantile(1000),
-            tail_phases: tail_phases(turns),
             turns: turns.len(),
             failed_turns: turns.iter().filter(|turn| turn.failed).count(),
             fallback_turns: turns.iter().filter(|turn| turn.fell_back).count(),
@@ -244,19 +258,6 @@ impl Waits {
             trace_load_skew: load_skew(turns, header.hosts, |turn| turn.trace_host.unwrap_or(turn.host)),
         }
     }
-}
-
-fn tail_phases(turns: &[TurnRecord]) -> Phases {
-    let mut slowest: Vec<_> = turns.iter().collect();
-    slowest.sort_unstable_by(|a, b| b.wait_ms.total_cmp(&a.wait_ms));
-    slowest.truncate(tail_len(turns.len()));
-    let mut mean = Phases::default();
-    for mut phases in slowest.iter().map(|turn| turn.phases) {
-        for ((_, mean), (_, ms)) in mean.each().into_iter().zip(phases.each()) {
-            *mean += *ms / slowest.len() as f32;
-        }
-    }
-    mean
 }
 
 /// Windows count by their loads, so that a last one with a single turn does not stand for the run.
@@ -291,15 +292,11 @@ mod tests {
 
     #[test]
     fn the_tail_is_the_mean_of_the_slowest_hundredth() {
-        let turn = |n: u16| {
-            let phases = Phases { open_ms: 1.0, resolve_ms: f32::from(n) - 1.0, ..Phases::default() };
-            TurnRecord { wait_ms: n.into(), phases, ..TurnRecord::default() }
-        };
+        let turn = |n: u16| TurnRecord { wait_ms: n.into(), ..TurnRecord::default() };
         let waits = waits(&(1..=1000).rev().map(turn).collect::<Vec<_>>(), "null");
 
         let figures = [waits.tail_ms, waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.max_ms];
         assert_eq!(figures, [995.5, 500.0, 990.0, 999.0, 1000.0].map(Some));
-        assert!((waits.tail_phases.resolve_ms - 994.5).abs() < 0.01);
         assert_eq!(waits.floor_ms, None);
     }
 

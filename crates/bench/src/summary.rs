@@ -19,7 +19,8 @@ impl Display for Report {
         for (kind, errors) in &self.errors {
             row(f, kind, format_args!("{} calls, first: {}", HumanCount(errors.count), errors.first))?;
         }
-        self.incidents.iter().try_for_each(|incident| row(f, "incident", format_args!("{incident}")))
+        self.incidents.iter().try_for_each(|incident| row(f, "incident", format_args!("{incident}")))?;
+        if waits.turns > 0 { write!(f, "\n{}", self.breakdown) } else { Ok(()) }
     }
 }
 
@@ -28,10 +29,6 @@ impl Report {
         let waits = &self.waits;
         let floor = waits.floor_ms.map(|ms| format!(" (the links' floor is {ms:.2} ms)")).unwrap_or_default();
         row(f, "slowest 1%", format_args!("{} ms{floor}", Figure(waits.tail_ms)))?;
-        let mut phases = waits.tail_phases;
-        let phases = phases.each().into_iter().filter(|(_, ms)| **ms >= 0.005);
-        let phases: Vec<_> = phases.map(|(name, ms)| format!("{name} {ms:.2}")).collect();
-        row(f, "  spent in", format_args!("{}", phases.join(", ")))?;
         let [p50, p99, p999, max] = [waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.max_ms].map(Figure);
         row(f, "waits", format_args!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms"))?;
         let (max, missed) = (Figure(waits.bystander_max_ms), waits.bystander_missed_blocks);
@@ -123,7 +120,7 @@ fn row(f: &mut Formatter<'_>, label: &str, text: fmt::Arguments) -> fmt::Result 
     writeln!(f, "  {label:<12} {text}")
 }
 
-struct Figure(Option<f64>);
+pub(crate) struct Figure(pub(crate) Option<f64>);
 
 impl Display for Figure {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

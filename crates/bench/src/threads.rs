@@ -2,10 +2,13 @@
 //!
 //! Each host's connection and turns stay on one thread, with a runtime of its own. Calls that are made
 //! together then leave in one write, an answer wakes no other thread, and no lock is shared by all.
+//! If a host has processors of its own, its thread stays on them, and so do all that it starts.
 
 use std::io;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+use tensorkeel_cluster::Cores;
 use tokio::runtime::Builder;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
@@ -22,9 +25,10 @@ pub(crate) struct Threads(Vec<UnboundedSender<BoxFuture<'static, ()>>>);
 
 impl Threads {
     /// Starts `wanted` threads, or one for every two cores, but no more than there are hosts.
-    pub(crate) fn start(wanted: Option<usize>, hosts: usize) -> io::Result<Self> {
+    /// If the hosts have `cores`, each has a thread.
+    pub(crate) fn start(wanted: Option<usize>, hosts: usize, cores: &[Cores]) -> io::Result<Self> {
         let by_default = std::thread::available_parallelism()?.get().div_ceil(2).min(MAX_THREADS);
-        let start = |_| {
+        let start = |index: usize| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (sender, mut tasks) = unbounded_channel::<BoxFuture<()>>();
             let serve = async move {
@@ -32,10 +36,27 @@ impl Threads {
                     tokio::spawn(task);
                 }
             };
-            std::thread::Builder::new().name("engines".into()).spawn(move || runtime.block_on(serve))?;
+            let cores = cores.get(index).cloned();
+            let run = move || {
+                cores.iter().try_for_each(Cores::confine).expect("this process may use them");
+                runtime.block_on(serve);
+            };
+            std::thread::Builder::new().name("engines".into()).spawn(run)?;
             Ok(sender)
         };
-        (0..wanted.unwrap_or(by_default).clamp(1, hosts)).map(start).collect::<io::Result<_>>().map(Self)
+        let count = if cores.is_empty() { wanted.unwrap_or(by_default).clamp(1, hosts) } else { hosts };
+        (0..count).map(start).collect::<io::Result<_>>().map(Self)
+    }
+
+    /// As [`Self::spawn`], for a task that ends if its outcome is dropped.
+    pub(crate) fn run<T: Send + 'static>(
+        &self,
+        host: Host,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, outcome) = task.remote_handle();
+        self.spawn(host, task);
+        outcome
     }
 
     /// Runs `task` on the thread of `host`.

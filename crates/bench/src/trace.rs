@@ -4,18 +4,21 @@
 //! keeps time and never meets an event that it cannot make sense of.
 
 use std::io::BufRead;
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, de};
-use tensorkeel_core::BlockInfo;
 use tensorkeel_core::engine::Part;
+use tensorkeel_core::{BlockInfo, ChunkSize};
 
 use crate::BenchError;
 use crate::contents::Values;
 use crate::keys::{Age, Appearances, Keys};
+
+/// The size of a real host's chunks.
+const REAL_CHUNK_BYTES: u64 = 32 << 20;
 
 /// A whole workload.
 #[derive(Debug)]
@@ -46,6 +49,10 @@ pub(crate) struct Header {
     ranks: Option<u32>,
     /// Each host has so many addresses, each with that rate.
     links: Option<NonZeroU8>,
+    /// Each host has so many processors of its own, for its node and its engine.
+    pub(crate) host_cores: Option<NonZeroUsize>,
+    /// The size that a block stands for.
+    real_block_bytes: Option<NonZeroU64>,
 }
 
 impl Header {
@@ -62,9 +69,14 @@ impl Header {
         Some(self.link_bytes_per_s?.saturating_mul(self.links.map_or(1, NonZeroU8::get).into()))
     }
 
-    /// A node's flags for its links after the first.
-    pub(crate) fn rail_args(&self) -> impl Iterator<Item = String> {
-        (2..=self.links.map_or(1, NonZeroU8::get)).map(|link| format!("--rails=127.0.0.{link}:0"))
+    /// A node's flags for its links after the first, and for the size of its chunks.
+    pub(crate) fn node_args(&self) -> Vec<String> {
+        let rails =
+            (2..=self.links.map_or(1, NonZeroU8::get)).map(|link| format!("--rails=127.0.0.{link}:0"));
+        let scaled = |real: NonZeroU64| {
+            (REAL_CHUNK_BYTES * self.block_bytes as u64 / real).clamp(1, ChunkSize::MAX.bytes() as u64)
+        };
+        rails.chain(self.real_block_bytes.map(|real| format!("--chunk-size={}", scaled(real)))).collect()
     }
 
     pub(crate) fn has_state(&self) -> bool {
@@ -128,6 +140,9 @@ pub(crate) struct Turn {
     pub(crate) append: u32,
     pub(crate) keep: Option<u32>,
     pub(crate) from: Option<Source>,
+    /// The engine has so many of the first blocks in its own memory.
+    #[serde(default)]
+    pub(crate) held: u32,
 }
 
 /// Resolves the longest stored prefix of some keys, and stores the rest.
@@ -137,6 +152,9 @@ pub(crate) struct Turn {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Request {
     pub(crate) keys: Keys,
+    /// As in a [`Turn`].
+    #[serde(default)]
+    pub(crate) held: u32,
     #[serde(rename = "host")]
     place: Place,
     /// Stands for the conversation, which only the router knows.
@@ -412,7 +430,7 @@ mod tests {
         let trace = read(
             r#"{"op":"turn","session":70,"host":1,"append":4}
             {"op":"publish","model":"m","version":"1","host":0,"shards":2,"shard_bytes":9}
-            {"t":0,"op":"turn","session":5,"host":"home","append":1,"keep":1,"from":{"session":70,"blocks":2}}
+            {"t":0,"op":"turn","session":5,"host":"home","append":1,"keep":1,"held":1,"from":{"session":70,"blocks":2}}
             {"t":0.5,"op":"fault","kind":"pause","target":{"owner_of":5},"for":1.5}
             {"t":1,"op":"fault","kind":"wipe","target":"metadata","for":2}
             {"t":1,"op":"fault","kind":"isolate","target":{"host":1},"for":2}
@@ -426,7 +444,8 @@ mod tests {
 
         assert_eq!((trace.setup.len(), trace.timed.len(), &trace.sessions[..]), (2, 9, &[70, 5][..]));
         let from = Some(Source { session: SessionIndex(0), blocks: 2 });
-        let turn = Turn { session: SessionIndex(1), host: Place::Home, append: 1, keep: Some(1), from };
+        let turn =
+            Turn { session: SessionIndex(1), host: Place::Home, append: 1, keep: Some(1), from, held: 1 };
         assert_eq!(trace.timed[0], (Duration::ZERO, Op::Turn(turn)));
         let (target, lasts) = (Target::OwnerOf(SessionIndex(1)), Duration::from_millis(1500));
         assert_eq!(trace.timed[1].1, Op::Fault(Fault { kind: FaultKind::Pause, target, lasts }));

@@ -1,23 +1,25 @@
 //! Checks every answer against what was acknowledged.
 //!
-//! On the clock, [`Checker::probe`] compares a word in each 4 KiB of the blocks that are new to an
-//! engine, so that no mapping is left lazy. After the clock and before release, [`Checker::audit`]
-//! compares every byte of those, a random word of each other block, and every key and version.
+//! On the clock, [`Answer::check`] has the client check what an engine loads, and compares a word in each 4 KiB of the
+//! blocks that are new to it, so that no mapping is left lazy. After the clock and before release, an audit compares
+//! every byte of those, a random word of each other block, and every key and version.
 //!
-//! Small checks run on the caller's thread. Large ones have threads of their own, so that they hold up
-//! no other turn: probes on many at once, audits at a low priority.
+//! Small checks run on the caller's thread. Large ones have threads of their own, so that they hold up no other turn:
+//! those on the clock on the caller's processors, and audits on others, at a low priority.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rayon::prelude::*;
+use futures::future::join_all;
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use smallvec::SmallVec;
-use tensorkeel_client::{Bytes, Shard};
+use tensorkeel_client::{Blocks as Batch, Bytes, Share};
 use tensorkeel_core::Version;
 use tensorkeel_core::engine::Part;
-use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 
 use crate::contents::{BytesSerial, Contents, KeySerial, mix};
 use crate::order::Loans;
@@ -25,9 +27,7 @@ use crate::ranks::Blocks;
 
 const PAGE_BYTES: usize = 4096;
 const WORD_BYTES: usize = 8;
-/// A probe of this many words takes about as long as waking another thread and being woken by it.
-const INLINE_WORDS: usize = 4096;
-/// An audit of this many bytes takes about as long again.
+/// A check or an audit of this many bytes takes about as long as waking another thread and being woken by it.
 const INLINE_BYTES: usize = 512 << 10;
 /// What one random word costs, in bytes compared in sequence.
 const BYTES_PER_WORD: usize = 256;
@@ -49,7 +49,6 @@ pub enum Verify {
 pub(crate) struct Checker {
     findings: Arc<Findings>,
     verify: Verify,
-    probers: ThreadPool,
     auditors: ThreadPool,
     audits: Arc<Loans>,
 }
@@ -68,97 +67,122 @@ pub(crate) struct Expected {
     pub(crate) version: Option<Version>,
 }
 
-/// Blocks that the layer gave, pinned until they have been audited.
-pub(crate) struct Answer {
+/// Blocks that the layer gave. Dropping it has them audited, and then released.
+pub(crate) struct Answer<'a> {
+    checker: &'a Checker,
     pub(crate) blocks: Blocks,
+    /// What they must be, as far as the engine has taken them.
+    pub(crate) expected: Vec<Expected>,
     /// How many of the first blocks the engine has read before.
     pub(crate) known: u32,
-    /// Wrong blocks that probes have found and counted, which the audit will find again.
-    pub(crate) counted: u32,
+    wrong: Arc<Wrong>,
+}
+
+/// A model's files, as the layer gives them.
+pub(crate) trait Shards: Deref<Target = [u8]> + Send + Sync + 'static {}
+impl<S: Deref<Target = [u8]> + Send + Sync + 'static> Shards for S {}
+
+/// The positions in one answer that have been counted, however many ranks and checks find each.
+type Wrong = Mutex<BTreeSet<u32>>;
+
+impl Answer<'_> {
+    /// Has each rank check and probe its part of the blocks at `positions`. Gives where the sound ones end.
+    ///
+    /// It counts what it finds even if the future is dropped.
+    pub(crate) async fn check(&self, positions: Range<u32>) -> u32 {
+        let Checker { findings, audits, .. } = self.checker;
+        let is_small = positions.len() * findings.contents.block_bytes() <= INLINE_BYTES;
+        let first_new = self.known.clamp(positions.start, positions.end);
+        let new: Arc<[Expected]> = self.expected[first_new as usize..positions.end as usize].into();
+        let (mut sound, mut threads) = (positions.end, Vec::new());
+        for (part, batches) in self.blocks.parts() {
+            for (start, batch, own) in batches.within(positions.clone()) {
+                let (findings, wrong, batch, new) =
+                    (findings.clone(), self.wrong.clone(), batch.clone(), new.clone());
+                let check = move || {
+                    let (checked, seed) = (batch.checked(own.clone(), Share::ALL), rand::random::<u64>());
+                    let (first, end) = (start + own.start, start + own.start + checked.len());
+                    let unread = (first..).zip(checked.iter()).skip(first_new.saturating_sub(first) as usize);
+                    let failed = unread.filter(|(position, block)| {
+                        let expected = findings.bytes(part, new[(position - first_new) as usize]);
+                        !same_in_each_page(block.data(), expected, mix(seed ^ u64::from(*position)))
+                    });
+                    findings.note(&wrong, failed.map(|(position, _)| position));
+                    (end < start + own.end)
+                        .then(|| findings.note_damage(&wrong, &batch, start, end - start..own.end))
+                };
+                if is_small {
+                    sound = sound.min(check().unwrap_or(sound));
+                } else {
+                    let unfinished = audits.lend();
+                    threads.push(spawn_blocking(move || (check(), drop(unfinished)).0));
+                }
+            }
+        }
+        let ends = join_all(threads).await.into_iter().filter_map(|end| end.expect("a check does not panic"));
+        ends.fold(sound, u32::min)
+    }
+}
+
+impl Drop for Answer<'_> {
+    fn drop(&mut self) {
+        let Checker { findings, verify, auditors, audits } = self.checker;
+        let (blocks, expected) = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.expected));
+        let known = if *verify == Verify::All { 0 } else { expected.len().min(self.known as usize) };
+        let bytes =
+            (expected.len() - known) * findings.contents.block_bytes() + expected.len() * BYTES_PER_WORD;
+        if bytes <= INLINE_BYTES {
+            return findings.audit(&blocks, &expected, known as u32, &self.wrong);
+        }
+        let (findings, wrong, audit) = (findings.clone(), self.wrong.clone(), audits.lend());
+        auditors.spawn_fifo(move || {
+            findings.audit(&blocks, &expected, known as u32, &wrong);
+            drop((blocks, audit));
+        });
+    }
 }
 
 impl Checker {
+    /// Audits run on the processors of this thread.
     pub(crate) fn new(contents: Arc<Contents>, verify: Verify) -> Result<Self, ThreadPoolBuildError> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let pool = |name: &'static str, threads| {
-            ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into())
-        };
         let lower_priority = |_| {
             // Where this is refused, audits merely compete with the turns.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), AUDIT_NICENESS);
         };
+        let auditors =
+            ThreadPoolBuilder::new().num_threads(cores.div_ceil(2)).thread_name(|_| "audit".into());
         Ok(Self {
             findings: Arc::new(Findings { contents, wrong_blocks: 0.into() }),
             verify,
-            probers: pool("probe", cores.min(8)).build()?,
-            auditors: pool("audit", cores.div_ceil(2)).start_handler(lower_priority).build()?,
+            auditors: auditors.start_handler(lower_priority).build()?,
             audits: Arc::default(),
         })
     }
 
-    /// Compares a word in each 4 KiB of the blocks in `range`, which should be `expected`.
-    ///
-    /// The work starts at once, and counts what it finds even if the future is dropped. The future
-    /// gives the number of wrong blocks.
-    pub(crate) fn probe<E: Iterator<Item = Expected>>(
-        &self,
-        blocks: &Blocks,
-        range: Range<u32>,
-        expected: E,
-    ) -> impl Future<Output = u32> + use<E> {
-        let (done, outcome) = oneshot::channel();
-        let words_per_block = self.findings.contents.block_bytes().div_ceil(PAGE_BYTES);
-        let seed = rand::random();
-        if range.len() * words_per_block <= INLINE_WORDS {
-            let wrong = range.zip(expected).filter(|&item| !self.findings.probe(blocks, item, seed));
-            let _ = done.send(self.findings.count(wrong.count()));
-        } else {
-            let (findings, blocks) = (self.findings.clone(), blocks.clone());
-            let items: Vec<_> = range.zip(expected).collect();
-            let audit = self.audits.lend();
-            self.probers.spawn(move || {
-                let items = items.into_par_iter().with_min_len(INLINE_WORDS.div_ceil(words_per_block));
-                let wrong = items.filter(|&item| !findings.probe(&blocks, item, seed));
-                let _ = done.send(findings.count(wrong.count()));
-                drop(audit);
-            });
+    /// One without blocks yet.
+    pub(crate) fn answer(&self, known: u32) -> Answer<'_> {
+        Answer {
+            checker: self,
+            blocks: Blocks::default(),
+            expected: Vec::new(),
+            known,
+            wrong: Arc::default(),
         }
-        async { outcome.await.expect("a probe runs to its end") }
-    }
-
-    /// Compares `answer` with `expected` and then releases it. A large one is finished in the background.
-    pub(crate) fn audit(&self, mut answer: Answer, expected: impl Iterator<Item = Expected>) {
-        let len = answer.blocks.len();
-        answer.known = if self.verify == Verify::All { 0 } else { answer.known.min(len) };
-        let in_full = (len - answer.known) as usize * self.findings.contents.block_bytes();
-        if in_full + len as usize * BYTES_PER_WORD <= INLINE_BYTES {
-            return self.findings.audit(&answer, expected);
-        }
-        let expected: Vec<_> = expected.take(len as usize).collect();
-        let (findings, audit) = (self.findings.clone(), self.audits.lend());
-        self.auditors.spawn_fifo(move || {
-            findings.audit(&answer, expected.into_iter());
-            drop((answer, audit));
-        });
     }
 
     /// Compares a word in each 4 KiB of `shards`. Gives the number of wrong ones, each of which counts as a block.
-    pub(crate) async fn probe_shards(&self, shards: &Arc<[Shard]>, expected: &Arc<[Bytes]>) -> u32 {
+    pub(crate) async fn probe_shards<S: Shards>(&self, shards: &Arc<[S]>, expected: &Arc<[Bytes]>) -> u32 {
         let (findings, shards, expected) = (self.findings.clone(), shards.clone(), expected.clone());
-        let (done, outcome) = oneshot::channel();
-        self.probers.spawn(move || {
-            let word = |page: &'_ [u8]| page.first_chunk::<WORD_BYTES>().copied();
-            let wrong = shards.par_iter().zip(&*expected).filter(|(found, expected)| {
-                let mut pages = found.chunks(PAGE_BYTES).zip(expected.chunks(PAGE_BYTES));
-                found.len() != expected.len() || pages.any(|(found, expected)| word(found) != word(expected))
-            });
-            let _ = done.send(findings.count(wrong.count()));
-        });
-        outcome.await.expect("a probe runs to its end")
+        let probe = move || {
+            let pairs = shards.iter().zip(&*expected);
+            findings.count(pairs.filter(|(found, expected)| !same_in_each_page(found, expected, 0)).count())
+        };
+        spawn_blocking(probe).await.expect("a probe does not panic")
     }
 
     /// Compares every byte of `shards` in the background. The probe has already `counted` some.
-    pub(crate) fn audit_shards(&self, shards: &Arc<[Shard]>, expected: &Arc<[Bytes]>, counted: u32) {
+    pub(crate) fn audit_shards<S: Shards>(&self, shards: &Arc<[S]>, expected: &Arc<[Bytes]>, counted: u32) {
         let (findings, shards, expected) = (self.findings.clone(), shards.clone(), expected.clone());
         let audit = self.audits.lend();
         self.auditors.spawn_fifo(move || {
@@ -184,46 +208,44 @@ impl Checker {
 }
 
 impl Findings {
-    fn probe(&self, blocks: &Blocks, (position, expected): (u32, Expected), seed: u64) -> bool {
-        blocks.parts().all(|(part, blocks)| {
-            let got = blocks.get(position).expect("only blocks that are there are probed").data();
-            same_in_each_page(got, self.bytes(part, expected), mix(seed ^ u64::from(position)))
-        })
-    }
-
-    fn audit(&self, answer: &Answer, expected: impl Iterator<Item = Expected>) {
-        let seed: u64 = rand::random();
+    fn audit(&self, blocks: &Blocks, expected: &[Expected], known: u32, wrong: &Wrong) {
+        let (seed, all) = (rand::random::<u64>(), 0..expected.len() as u32);
+        let readable =
+            SmallVec::<[_; 1]>::from_iter(blocks.parts().map(|(part, it)| (part, it.readable(all.clone()))));
         let mut ranks =
-            SmallVec::<[_; 1]>::from_iter(answer.blocks.parts().map(|(part, it)| (part, it.iter())));
-        let mut items = (0..answer.blocks.len()).zip(expected);
-        let (mut batch, mut right) = (Vec::with_capacity(AUDIT_BATCH * ranks.len()), 0);
-        loop {
-            // Bytes are compared in a short loop of their own, in which the processor overlaps their cache misses.
-            for (position, expected) in items.by_ref().take(AUDIT_BATCH) {
-                let sampled = position < answer.known;
-                let derived = || (!sampled).then(|| self.contents.version(expected.key, expected.bytes));
+            SmallVec::<[_; 1]>::from_iter(readable.iter().map(|(part, it)| (*part, it.blocks(all.clone()))));
+        let mut batch = Vec::with_capacity(AUDIT_BATCH * ranks.len());
+        for (first, expected) in (0..).step_by(AUDIT_BATCH).zip(expected.chunks(AUDIT_BATCH)) {
+            for (position, &expected) in (first..).zip(expected) {
+                let derived =
+                    || (position >= known).then(|| self.contents.version(expected.key, expected.bytes));
                 let (key, version) = (self.contents.key(expected.key), expected.version.or_else(derived));
-                let sample = sampled.then(|| mix(seed ^ u64::from(position)));
                 for (part, blocks) in &mut ranks {
                     let block = blocks.next().expect("every rank has these blocks");
                     let is_named_right = block.key() == key && version.is_none_or(|it| block.version() == it);
-                    batch.push((is_named_right, block.data(), self.bytes(*part, expected), sample));
+                    batch.push((position, is_named_right, block.data(), self.bytes(*part, expected)));
                 }
             }
-            if batch.is_empty() {
-                break;
-            }
-            for parts in batch.chunks(ranks.len()) {
-                right +=
-                    usize::from(parts.iter().fold(true, |all, &(is_named_right, got, bytes, sample)| {
-                        all & is_named_right
-                            & sample.map_or_else(|| got == bytes, |random| same_word(got, bytes, random))
-                    }));
-            }
-            batch.clear();
+            // Bytes are compared in a short loop of their own, in which the processor overlaps their cache misses.
+            let failed = batch.drain(..).filter(|&(position, is_named_right, got, bytes)| {
+                let random = mix(seed ^ u64::from(position));
+                !(is_named_right
+                    & if position < known { same_word(got, bytes, random) } else { got == bytes })
+            });
+            self.note(wrong, failed.map(|(position, ..)| position));
         }
-        let wrong = answer.blocks.len() as usize - right;
-        self.count(wrong.saturating_sub(answer.counted as usize));
+    }
+
+    /// Counts the block of `batch` that failed the client's check, which gave up at the first of `own`. Gives that position.
+    fn note_damage(&self, wrong: &Wrong, batch: &Batch, start: u32, own: Range<u32>) -> u32 {
+        // The client names only the chunk.
+        let is_damaged = |&at: &u32| batch.checked(at..at + 1, Share::ALL).is_empty();
+        self.note(wrong, [start + own.clone().find(is_damaged).unwrap_or(own.start)]);
+        start + own.start
+    }
+
+    fn note(&self, wrong: &Wrong, positions: impl IntoIterator<Item = u32>) {
+        self.count(positions.into_iter().filter(|&position| wrong.lock().insert(position)).count());
     }
 
     fn bytes(&self, part: Part, expected: Expected) -> &[u8] {
@@ -296,6 +318,21 @@ mod tests {
             got[at] = 0;
             assert!((0..2000).any(|n| !same_word(&got, &[7; 64], mix(n))), "byte {at}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_wrong_shard_counts_once_whichever_check_finds_it() {
+        let checker = Checker::new(Arc::new(Contents::new(64, Default::default())), Verify::New).unwrap();
+        let expected: Arc<[Bytes]> = vec![Bytes::from(vec![7; 9000]); 3].into();
+        let mut shards = [vec![7; 9000], vec![0; 9000], vec![7; 9000]];
+        shards[2][777] = 6;
+        let shards: Arc<[Vec<u8>]> = shards.into();
+
+        let counted = checker.probe_shards(&shards, &expected).await;
+        checker.audit_shards(&shards, &expected, counted);
+        checker.finish().await;
+
+        assert_eq!((counted, checker.wrong_blocks()), (1, 2));
     }
 
     #[test]

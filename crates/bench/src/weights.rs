@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::Serialize;
 use tensorkeel_client::{Bytes, Name, PublishOptions, Shard, Source, Weights, Writer};
-use tensorkeel_cluster::LocalCluster;
 use tensorkeel_core::Result;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -36,7 +35,6 @@ const MODEST_BYTES_PER_S: u64 = 500_000_000;
 /// The models of a replay.
 pub(crate) struct Models {
     stage: Arc<Stage>,
-    cluster: Arc<LocalCluster>,
     meter: Arc<Meter>,
     models: HashMap<(String, String), Arc<Model>>,
     runtime: Handle,
@@ -118,7 +116,7 @@ impl Model {
 }
 
 impl Models {
-    pub(crate) fn new(stage: Arc<Stage>, cluster: Arc<LocalCluster>, meter: Arc<Meter>) -> Self {
+    pub(crate) fn new(stage: Arc<Stage>, meter: Arc<Meter>) -> Self {
         // All contents are made now, so that changing a base takes no processor from the timed part.
         let mut models = HashMap::<_, Arc<Model>>::default();
         for op in stage.trace.setup.iter().chain(stage.trace.timed.iter().map(|(_, op)| op)) {
@@ -135,14 +133,18 @@ impl Models {
             models.entry(key).or_insert(Arc::new(Model { name, version, shards, saved, loaded }));
         }
         let (tasks, rollouts) = Default::default();
-        Self { stage, cluster, meter, models, runtime: Handle::current(), tasks, rollouts }
+        Self { stage, meter, models, runtime: Handle::current(), tasks, rollouts }
     }
 
     pub(crate) fn publish(self: &Arc<Self>, publish: Arc<Publish>, timing: Timing, unfinished: Loan) {
         let (this, model) = (self.clone(), self.model(&publish.model, &publish.version));
         let publish = async move {
             let hosts = publish.writers.clone().unwrap_or(vec![publish.host]);
-            let write = |(index, &host)| this.save(&model, publish.base.clone(), host, (index, hosts.len()));
+            let write = |(index, &host)| {
+                let (models, model, base, run) =
+                    (this.clone(), model.clone(), publish.base.clone(), (index, hosts.len()));
+                this.stage.threads.run(host, async move { models.save(&model, base, host, run).await })
+            };
             match try_join_all(hosts.iter().enumerate().map(write)).await {
                 Ok(sent) => {
                     let (due, sent_bytes) = (timing.t.map(|_| timing.due), sent.into_iter().sum());
@@ -229,7 +231,8 @@ impl Models {
         timing: Timing,
         unfinished: Loan,
     ) {
-        let Self { stage, cluster, meter, .. } = &*self;
+        let Self { stage, meter, .. } = &*self;
+        let is_healthy = |host| stage.router.is_healthy(host);
         if stage.is_aborted() {
             return;
         }
@@ -250,12 +253,12 @@ impl Models {
                 let (shards, names) = (model.shards[run.clone()].into(), run.map(shard_name).collect());
                 let engine =
                     Engine { models: self.clone(), model: model.clone(), shards, names, is_part, host };
-                engines.spawn(engine.run(standing, over.subscribe(), unloaded));
+                engines.spawn(stage.threads.run(host, engine.run(standing, over.subscribe(), unloaded)));
             }
         };
-        let (before, ()) = tokio::join!(biased; meter.sent_bytes(stage, cluster), start_engines);
+        let (before, ()) = tokio::join!(biased; meter.sent_bytes(is_healthy), start_engines);
         let ends = self.await_healthy(&mut standings).await;
-        let after = meter.sent_bytes(stage, cluster).await;
+        let after = meter.sent_bytes(is_healthy).await;
 
         if let Some(t) = timing.t {
             let bytes_of = |run: Range<usize>| model.shards[run].iter().map(|shard| shard.len() as u64).sum();

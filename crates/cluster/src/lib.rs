@@ -16,6 +16,7 @@
 
 mod certificates;
 mod clock;
+mod cores;
 mod disk;
 mod error;
 mod host;
@@ -28,6 +29,7 @@ mod process;
 mod sandbox;
 
 pub use clock::WallClock;
+pub use cores::Cores;
 pub use disk::Disk;
 pub use error::{ClusterError, Result};
 pub use host::host_of;

@@ -1,5 +1,6 @@
 //! A cluster on this machine: its nodes, and what can be done to them.
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use tensorkeel_core::{Error, Name, Namespace, SessionId};
 use crate::host::{self, Host};
 use crate::network::Network;
 use crate::sandbox::link_socket;
-use crate::{ClusterError, ClusterOptions, Disk, Members, Metadata, Result, WallClock, locate};
+use crate::{ClusterError, ClusterOptions, Cores, Disk, Members, Metadata, Result, WallClock, locate};
 
 /// How many nodes are talked to at once, which bounds the harness's descriptors and mappings.
 const CONCURRENT_HOSTS: usize = 32;
@@ -72,6 +73,11 @@ impl LocalCluster {
     /// How many hosts there are, running or not.
     pub fn hosts(&self) -> usize {
         self.hosts.lock().len()
+    }
+
+    /// [`ClusterOptions::host_cores`].
+    pub fn host_cores(&self) -> &[Cores] {
+        &self.options.host_cores
     }
 
     /// The name of a host, which is also its node's.
@@ -375,6 +381,11 @@ impl LocalCluster {
             certificates.give_to_node(name, &mut command)?;
         }
         command.args(options.http.iter().filter(|_| host.index == 0).map(|at| format!("--http={at}")));
+        if let Some(cores) = options.host_cores.get(host.index).cloned() {
+            command.arg(format!("--processors={}", cores.0.len()));
+            // SAFETY: the closure makes one system call, and neither allocates nor locks.
+            unsafe { command.pre_exec(move || cores.confine()) };
+        }
         command.args(&options.node_args).envs(options.node_env.iter().cloned());
         host.clock.lock().iter().for_each(|clock| clock.govern(&mut command));
         // These would be meant for this machine's production node.
@@ -403,7 +414,9 @@ impl LocalCluster {
         *imposed = Some(Partition::default());
         host.joined.store(false, Ordering::Relaxed);
         host.process.spawn(command)?;
-        if std::thread::available_parallelism().is_ok_and(|cores| options.hosts > cores.get()) {
+        if options.host_cores.is_empty()
+            && std::thread::available_parallelism().is_ok_and(|cores| options.hosts > cores.get())
+        {
             host.process.never_preempt();
         }
         Ok(())

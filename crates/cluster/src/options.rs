@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::Cores;
+
 /// The shape of a local cluster.
 #[derive(Debug, Clone)]
 pub struct ClusterOptions {
@@ -18,6 +20,10 @@ pub struct ClusterOptions {
     // fault. Set it in tests of wrong clocks. No gain was measured.
     /// How far the wall clock of each of the first hosts is ahead, or behind if that is negative.
     pub clock_offsets_s: Vec<i64>,
+    // Makes hosts pay for their own work, as separate machines do: journal/the-main-job.md. Off because it needs
+    // that many processors. Set it to measure with real bytes.
+    /// The processors of the first hosts. Each one's node runs only there, and is told their number.
+    pub host_cores: Vec<Cores>,
     /// The size of each node's arena.
     pub memory_bytes: u64,
     // Imitates a real link, which loopback is not. Off because it only slows the cluster. Set it to try
@@ -84,6 +90,7 @@ impl Default for ClusterOptions {
             host_labels: Vec::new(),
             racks: Vec::new(),
             clock_offsets_s: Vec::new(),
+            host_cores: Vec::new(),
             memory_bytes: 256 << 20,
             link_bytes_per_s: None,
             disk_bytes: 0,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tensorkeel_client::Block;
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Result};
 
@@ -9,7 +10,8 @@ use super::puts::Puts;
 use super::{History, serial};
 use crate::contents::{BytesSerial, Contents};
 use crate::keys::Keys;
-use crate::ranks::{Blocks, Cache};
+use crate::load::load;
+use crate::ranks::Cache;
 use crate::record::{Counts, Stopwatch, TurnRecord, add};
 use crate::trace::Request;
 use crate::verify::{Answer, Checker, Expected};
@@ -17,7 +19,7 @@ use crate::verify::{Answer, Checker, Expected};
 /// An engine that is about to serve a request.
 pub(crate) struct Attempt<'a> {
     pub(crate) request: &'a Request,
-    pub(crate) cache: &'a Cache,
+    pub(crate) cache: Cache,
     pub(crate) history: &'a History,
     pub(crate) contents: &'a Contents,
     pub(crate) checker: &'a Checker,
@@ -28,17 +30,11 @@ pub(crate) struct Attempt<'a> {
     pub(crate) withhold_after: bool,
 }
 
-/// Answers that stay pinned until the attempt ends, and are audited however it does.
-struct Unaudited<'a> {
-    checker: &'a Checker,
-    answers: Vec<(Answer, Vec<Expected>)>,
-}
-
 impl Attempt<'_> {
     pub(crate) async fn run(&self, watch: &mut Stopwatch, is_set_up: bool) -> Result<()> {
         let (len, age) = (self.request.keys.len(), &self.request.age);
         (watch.record.asked, watch.record.expected) = (len, age.expected(0..len));
-        let context = self.resolve(watch).await?;
+        let context = self.resolve(self.request.held, watch).await?;
         let found = watch.record.found;
         watch.record.missed = age.expected(found..len);
 
@@ -60,49 +56,43 @@ impl Attempt<'_> {
         drop(context);
         if is_set_up {
             // Set-up stands for many earlier turns, in which the engine would have read these blocks.
-            self.resolve(watch).await?;
+            self.resolve(0, watch).await?;
         }
         Ok(())
     }
 
-    /// Gets the longest stored prefix into local memory, and probes its new blocks.
-    async fn resolve(&self, watch: &mut Stopwatch) -> Result<Unaudited<'_>> {
-        let mut context = Unaudited { checker: self.checker, answers: Vec::new() };
+    /// Loads the longest stored prefix. The answers stay pinned until they are dropped.
+    async fn resolve(&self, held: u32, watch: &mut Stopwatch) -> Result<Vec<Answer<'_>>> {
+        let mut answers = Vec::new();
         (watch.record.found, watch.record.probed) = (0, 0);
         for positions in calls(0..self.request.keys.len()) {
-            let asked = self.request.keys.slice(positions.clone());
-            let mut keys = Vec::with_capacity(positions.len());
-            keys.extend(asked.iter().map(|key| self.contents.client_key(serial(key))));
+            let (asked, mut never_held) = (self.request.keys.slice(positions.clone()), 0);
+            let keys = self.contents.key_list(asked.iter().map(serial), asked.len());
+            let expect = |answer: &mut Answer, positions: Range<u32>| {
+                let (keys, blocks) =
+                    (asked.slice(positions.clone()), answer.blocks.first().readable(positions.clone()));
+                let blocks = Vec::from_iter(blocks.blocks(positions.clone()));
+                let seen = self.history.read(&keys, blocks.iter().copied());
+                answer.known += if answer.known == positions.start { seen.known } else { 0 };
+                answer.expected.extend(self.expected(&keys, &blocks));
+                never_held += seen.never_held;
+            };
             // Keys that were shed keep their versions, so putting them again would add load and store nothing.
-            let blocks = self.cache.with_fetch_limit(None).resolve(&keys).await?;
-            watch.lap(|phases| &mut phases.resolve_ms);
-
-            watch.record.shed = blocks.shed();
-            let found = blocks.len().min(asked.len());
-            let keys = asked.slice(0..found);
-            let (expected, seen) =
-                (self.expected(&keys, &blocks), self.history.read(&keys, blocks.first().iter()));
-            let new = Vec::from(&expected[seen.known as usize..]);
-            let probe = self.checker.probe(&blocks, seen.known..found, new.into_iter());
-            let (answer, _) =
-                context.answers.push_mut((Answer { blocks, known: seen.known, counted: 0 }, expected));
-            answer.counted = probe.await;
+            let stream = self.cache.with_fetch_limit(None).stream(&keys)?;
+            let answer = answers.push_mut(self.checker.answer(0));
+            let found = load(stream, answer, held.saturating_sub(positions.start), watch, expect).await?;
+            watch.record.shed = answer.blocks.shed();
             watch.record.found += found;
-            watch.record.probed += found - seen.known;
-            watch.record.never_held += seen.never_held;
-            watch.lap(|phases| &mut phases.check_ms);
+            watch.record.never_held += never_held;
             if found < asked.len() {
                 break;
             }
         }
-        Ok(context)
+        Ok(answers)
     }
 
-    fn expected(&self, keys: &Keys, blocks: &Blocks) -> Vec<Expected> {
-        let found = |position| {
-            let block = blocks.first().get(position).expect("there is a block for each key");
-            (block.version(), block.data())
-        };
+    fn expected(&self, keys: &Keys, blocks: &[Block]) -> Vec<Expected> {
+        let found = |position: u32| (blocks[position as usize].version(), blocks[position as usize].data());
         let by_number = |key| Expected { key: serial(key), bytes: BytesSerial(key), version: None };
         match self.puts {
             Some(puts) => puts.expected(keys, self.contents, found),
@@ -130,14 +120,6 @@ impl Attempt<'_> {
         }
         add(&self.counts.stored_blocks, keys.len());
         Ok(())
-    }
-}
-
-impl Drop for Unaudited<'_> {
-    fn drop(&mut self) {
-        for (answer, expected) in self.answers.drain(..) {
-            self.checker.audit(answer, expected.into_iter());
-        }
     }
 }
 

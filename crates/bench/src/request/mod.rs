@@ -53,7 +53,7 @@ impl Requests {
             wanted = picked.as_ref().map_or(wanted, |(host, _running)| *host);
             let host = stage.router.route(wanted, request.spare).host;
             watch.record.host = host;
-            let attempt = self.attempt(request, host);
+            let attempt = self.attempt(request, host, watch.record.request_id);
             let Err(error) = stage.on(host, attempt.run(&mut watch, timing.t.is_none())).await else {
                 break Ok(());
             };
@@ -80,10 +80,10 @@ impl Requests {
         }
     }
 
-    fn attempt<'a>(&'a self, request: &'a Request, host: Host) -> Attempt<'a> {
+    fn attempt<'a>(&'a self, request: &'a Request, host: Host, request_id: u64) -> Attempt<'a> {
         Attempt {
             request,
-            cache: &self.stage.engines[host].cache,
+            cache: self.stage.engines[host].cache.traced(request_id),
             history: &self.histories[host],
             contents: &self.stage.contents,
             checker: &self.stage.checker,

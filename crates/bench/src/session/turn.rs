@@ -9,16 +9,17 @@
 //!
 //! A turn that falls back or is shed succeeds even if its blocks cannot be stored. They are then missed by the next turn.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use smallvec::SmallVec;
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::{Conversation, Origin, spare_host};
-use crate::context::{Context, Stored};
+use crate::context::Context;
+use crate::load::load;
 use crate::ranks::{Cache, Session, Turn as Begun};
 use crate::record::{Stopwatch, Timing, TurnRecord, add};
 use crate::router::Seat;
@@ -27,14 +28,12 @@ use crate::trace::{Place, Turn};
 use crate::verify::Answer;
 use crate::{BenchError, picking};
 
-/// Fewer new bytes than this are checked after the last has arrived, to save asking for them twice.
-const EARLY_BYTES: usize = 32 << 20;
-
 /// A turn under way.
 struct Taking<'a> {
     stage: &'a Stage,
     session: &'a mut Conversation,
     place: Place,
+    held: u32,
     /// The source of a fork that has not been made yet.
     origin: Option<&'a Origin>,
     /// A fork that names no versions was asked for.
@@ -45,7 +44,7 @@ struct Taking<'a> {
     watch: Stopwatch,
     deadline: Instant,
     /// The latest answer, which is audited however the attempt ends.
-    answer: Option<Answer>,
+    answer: Option<Answer<'a>>,
 }
 
 impl Conversation {
@@ -69,8 +68,7 @@ impl Conversation {
         if let Some(keep) = turn.keep {
             self.cut(stage, keep, timing).await;
         }
-        let (record, mut outcome) =
-            self.take(stage, turn.host, turn.append, origin.as_ref(), uncut, timing).await;
+        let (record, mut outcome) = self.take(stage, turn, origin.as_ref(), uncut, timing).await;
         drop(origin);
 
         stage.recorder.counts.live_blocks.fetch_add(turn.append.into(), Ordering::Relaxed);
@@ -80,7 +78,8 @@ impl Conversation {
         }
         if outcome.is_ok() {
             // Set-up stands for many earlier turns, in which the engine would have read these blocks.
-            (_, outcome) = Box::pin(self.take(stage, Place::Host(self.host), 0, None, None, timing)).await;
+            let look = Turn { host: Place::Host(self.host), append: 0, held: 0, ..turn };
+            (_, outcome) = Box::pin(self.take(stage, look, None, None, timing)).await;
         }
         if let Err(error) = outcome {
             stage.abort(BenchError::Setup {
@@ -93,8 +92,7 @@ impl Conversation {
     async fn take(
         &mut self,
         stage: &Stage,
-        place: Place,
-        append: u32,
+        Turn { host: place, append, held, .. }: Turn,
         origin: Option<&Origin>,
         uncut: Option<Context>,
         timing: Timing,
@@ -111,6 +109,7 @@ impl Conversation {
             stage,
             session: self,
             place,
+            held,
             origin,
             forked_loosely: false,
             is_set_up: timing.t.is_none(),
@@ -126,8 +125,9 @@ impl Conversation {
             Err(_) => taking.watch.fail(),
         }
         taking.settle();
-        let mut record = taking.watch.record;
-        if taking.origin.is_some() {
+        let (mut record, is_unforked) = (taking.watch.record, taking.origin.is_some());
+        drop(taking);
+        if is_unforked {
             self.context.owe_from(0);
         }
         record.host = self.host;
@@ -171,11 +171,7 @@ impl Taking<'_> {
 
     /// Audits an attempt's answer, and stops trusting whatever it may have overwritten.
     fn settle(&mut self) {
-        if let Some(answer) = self.answer.take() {
-            self.stage
-                .checker
-                .audit(answer, self.uncut.as_ref().unwrap_or(&self.session.context).expected(0));
-        }
+        self.answer = None;
         if let Some(at) = self.session.doubtful_from.take() {
             self.session.context.owe_from(at);
             self.session.visits.cut(at);
@@ -243,8 +239,8 @@ impl Taking<'_> {
     }
 
     async fn open(&mut self, seat: Seat, redirected: bool) -> Result<Begun> {
-        let (cache, name) =
-            (&self.stage.engines[seat.host].cache, self.stage.session_name(self.session.index));
+        let cache = &self.stage.engines[seat.host].cache.traced(self.watch.record.request_id);
+        let name = self.stage.session_name(self.session.index);
         let turn = match self.fork(cache, &name).await {
             Ok(Some(handle)) => handle.turn(),
             Err(error) if error.is_shed() => return Err(error),
@@ -261,9 +257,9 @@ impl Taking<'_> {
             self.uncut.iter_mut().for_each(|uncut| uncut.owe_from(0));
         }
         // Blocks that were cut, or never written, have appeared.
-        self.stage.checker.count_wrong(listed(&turn).saturating_sub(self.session.longest));
+        self.stage.checker.count_wrong(turn.listed().saturating_sub(self.session.longest));
         let expected = self.uncut.as_ref().unwrap_or(&self.session.context).stored_len();
-        if redirected && listed(&turn) > expected {
+        if redirected && turn.listed() > expected {
             turn.append(expected, &[]).await?;
             self.session.longest = if turn.fell_back() { self.session.longest } else { expected };
         }
@@ -291,45 +287,36 @@ impl Taking<'_> {
         }
     }
 
-    /// Gets the session's blocks into local memory and probes the new ones. Gives how many there are.
+    /// Loads the session's blocks. Gives how many the engine can use.
     async fn resolve(&mut self, seat: Seat, turn: &Begun) -> Result<u32> {
+        let Stage { checker, contents, engines, .. } = self.stage;
         let Conversation { context, visits, is_behind, .. } = &mut *self.session;
         let context = self.uncut.as_ref().unwrap_or(context);
-        let limit = context.stored_len();
-        let seen = visits.seen(seat, context, &self.stage.engines[seat.host].shared);
-        self.watch.record.never_held = self.watch.record.asked.saturating_sub(seen.held);
+        let seen = visits.seen(seat, context, &engines[seat.host].shared);
+        let record = &mut self.watch.record;
+        (record.never_held, record.probed) = (record.asked.saturating_sub(seen.held), 0);
 
-        let least_step = EARLY_BYTES.div_ceil(self.stage.contents.block_bytes()) as u32;
-        let (mut probed, mut probes) = (seen.read, SmallVec::<[_; 1]>::new());
-        let answer = loop {
-            // Half of what is left is probed while the other half arrives.
-            let at_least = probed.saturating_add(least_step.max(limit.saturating_sub(probed) / 2));
-            let blocks = turn.resolve_early(&Stored(context, &self.stage.contents), at_least).await?;
-            self.watch.lap(|phases| &mut phases.resolve_ms);
-            let (len, complete) = (blocks.len().min(limit), blocks.arriving() == 0);
-            if len > probed {
-                probes.push(self.stage.checker.probe(&blocks, probed..len, context.expected(probed)));
-                probed = len;
-                self.watch.lap(|phases| &mut phases.check_ms);
-            }
-            let answer = self.answer.insert(Answer { blocks, known: seen.read, counted: 0 });
-            if complete {
-                break answer;
-            }
+        let keys = contents.key_list(context.expected(0).map(|it| it.key), context.stored_len());
+        let mut first_other = None;
+        // A search by keys may rightly find a key in a version that has been replaced since. It is then missed.
+        let expect = |answer: &mut Answer, positions: Range<u32>| {
+            let pairs =
+                answer.blocks.first().blocks(positions.clone()).zip(context.expected(positions.start));
+            let same = pairs.take_while(|(block, expected)| expected.version == Some(block.version()));
+            answer.expected.extend(same.map(|(_, expected)| expected));
+            first_other = Some(answer.expected.len() as u32).filter(|at| positions.contains(at));
         };
-        self.stage.checker.count_wrong((turn.has_diverged() && !*is_behind).into());
-        for probe in probes {
-            answer.counted += probe.await;
-        }
-        self.watch.record.probed = probed - seen.read;
-        self.watch.lap(|phases| &mut phases.check_ms);
-        Ok(answer.blocks.len().min(limit))
+        let answer = self.answer.insert(checker.answer(seen.read));
+        let found = load(turn.stream(&keys), answer, self.held, &mut self.watch, expect).await?;
+        let has_diverged = turn.has_diverged() || first_other.is_some_and(|at| at < turn.listed());
+        checker.count_wrong((has_diverged && !*is_behind).into());
+        Ok(found)
     }
 
     /// Replaces everything from position `at` on with the blocks that should stand there.
     async fn store_from(&mut self, mut at: u32, turn: &Begun) -> Result<()> {
         let mut retries = self.stage.retries(self.deadline);
-        while at < self.session.context.len() || at < listed(turn) {
+        while at < self.session.context.len() || at < turn.listed() {
             let session = &mut *self.session;
             // The model changes only when the write may have landed. A superseded handle can miss blocks
             // that the session still has, and its write is then refused.
@@ -389,9 +376,4 @@ impl Taking<'_> {
         }
         Ok(())
     }
-}
-
-/// How many blocks the turn's session has, unless it has fallen back.
-fn listed(turn: &Begun) -> u32 {
-    turn.session().map_or(0, |handle| handle.first().len())
 }

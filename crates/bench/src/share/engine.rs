@@ -3,13 +3,14 @@
 //! If a session's previous turn is known to have succeeded, the session must be exactly what the trace says.
 //! If not, it may still have blocks that a lost turn would have cut. Those count as missed, not as wrong.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tensorkeel_client::{Bytes, Cache, Client, Session, Shard, Source};
+use tensorkeel_client::{Bytes, Client, Shard, Source};
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Result, Version};
 
@@ -17,6 +18,8 @@ use super::part::Load;
 use super::relay::{Relay, Topic};
 use super::script::{Action, Model, PlannedTurn, Step};
 use crate::contents::{BytesSerial, Contents, KeySerial};
+use crate::load::load;
+use crate::ranks::{Cache, Turn};
 use crate::record::{Recorder, Stopwatch, TIMEOUT, Timing, TurnRecord, add};
 use crate::request::{Attempt, History};
 use crate::stage::Retries;
@@ -34,8 +37,8 @@ pub(super) struct Engine {
     pub(super) client: Client,
     pub(super) cache: Cache,
     pub(super) contents: Arc<Contents>,
-    pub(super) checker: Checker,
-    pub(super) recorder: Recorder,
+    pub(super) checker: Arc<Checker>,
+    pub(super) recorder: Arc<Recorder>,
     pub(super) relay: Arc<Relay>,
     pub(super) withhold_after: bool,
     pub(super) state: State,
@@ -46,7 +49,6 @@ pub(super) struct State {
     /// When the timed part begins.
     pub(super) origin: OnceLock<Instant>,
     pub(super) loads: Mutex<Vec<Load>>,
-    handles: Mutex<HashMap<u64, Session>>,
     history: History,
     /// Of blocks that forks have named.
     versions: Mutex<HashMap<u64, Version>>,
@@ -55,8 +57,8 @@ pub(super) struct State {
 }
 
 impl Engine {
-    /// Runs `step` once its turn has come, and records it.
-    pub(super) async fn run(&self, step: &Step, timing: Timing) -> Result<()> {
+    /// Runs `step` once its turn has come, and records it. Gives whether later steps can build on it.
+    pub(super) async fn run(&self, step: &Step, timing: Timing) -> Result<bool> {
         let (mut watch, counts) = (Stopwatch::start(timing), &self.recorder.counts);
         let work = async {
             let sure = self.await_earlier(step).await;
@@ -74,7 +76,7 @@ impl Engine {
         let late = || Err(Error::Unavailable("its time is up".into()));
         let outcome = self.before(step.mark.until, work).await.unwrap_or_else(late);
 
-        let (timed, failed) = (timing.t.is_some(), outcome.is_err());
+        let (timed, failed, fell_back) = (timing.t.is_some(), outcome.is_err(), watch.record.fell_back);
         match &step.action {
             Action::Turn(turn) => {
                 watch.record = self.record(turn, watch.record);
@@ -103,7 +105,7 @@ impl Engine {
             }
             Action::Publish(_) | Action::Load(_) | Action::Unload(_) => {}
         }
-        outcome
+        outcome.map(|()| !fell_back)
     }
 
     /// Records a turn or a request, which made and dropped so many blocks.
@@ -172,7 +174,7 @@ impl Engine {
             Action::Request(request, _) => {
                 let attempt = Attempt {
                     request,
-                    cache: &self.cache.clone().into(),
+                    cache: self.cache.traced(watch.record.request_id),
                     history: &self.state.history,
                     contents: &self.contents,
                     checker: &self.checker,
@@ -183,11 +185,10 @@ impl Engine {
                 attempt.run(watch, timing.t.is_none()).await
             }
             Action::Free { session, .. } => {
-                self.state.handles.lock().remove(session);
-                self.cache.free(&self.contents.session_name(*session)).await
+                self.cache.first().free(&self.contents.session_name(*session)).await
             }
             Action::Move { session, to } => {
-                self.cache.move_to(&self.contents.session_name(*session), &self.names[*to]).await
+                self.cache.first().move_to(&self.contents.session_name(*session), &self.names[*to]).await
             }
             Action::Publish(model) => {
                 let source = Source::Buffers((0..).map(shard_name).zip(self.shards(model)).collect());
@@ -209,72 +210,79 @@ impl Engine {
         written: &mut bool,
         watch: &mut Stopwatch,
     ) -> Result<()> {
-        let kept = self.state.handles.lock().remove(&turn.session);
-        let handle = match kept.filter(|_| turn.resumes && sure) {
-            Some(handle) => handle,
-            None => self.open(turn).await?,
-        };
-        if sure && !*written && turn.parent.is_none() {
-            self.checker.count_wrong(handle.len().saturating_sub(turn.listed));
-            add(&self.recorder.counts.unlisted_blocks, turn.listed.saturating_sub(handle.len()));
+        let begun = self.open(turn, &self.cache.traced(watch.record.request_id)).await?;
+        let (listed, is_exact) = (begun.listed(), sure && !*written && !begun.fell_back());
+        if is_exact && turn.parent.is_none() {
+            self.checker.count_wrong(listed.saturating_sub(turn.listed));
+            add(&self.recorder.counts.unlisted_blocks, turn.listed.saturating_sub(listed));
         }
         watch.lap(|phases| &mut phases.open_ms);
 
-        let mut blocks = handle.resolve_first(turn.kept).await?;
-        if !sure {
-            let pairs = blocks.iter().zip(expected(turn, 0));
-            let same = pairs.take_while(|(block, expected)| block.key() == self.contents.key(expected.key));
-            let same = (same.count() as u32).max(turn.stable);
-            if same < blocks.len() {
-                blocks = handle.resolve_first(same).await?;
-            }
+        let mut answer = self.checker.answer(turn.read);
+        let found = self.load_context(turn, &begun, turn.kept, turn.in_engine, &mut answer, watch).await?;
+        if begun.has_diverged() {
+            let certain = if is_exact { turn.kept } else { turn.stable };
+            self.checker.count_wrong(certain.min(listed).saturating_sub(found));
         }
-        watch.lap(|phases| &mut phases.resolve_ms);
-        let found = blocks.len().min(turn.kept);
-        let known = turn.read.min(found);
-        let counted = self.checker.probe(&blocks.clone().into(), known..found, expected(turn, known)).await;
-        watch.lap(|phases| &mut phases.check_ms);
-        (watch.record.found, watch.record.missed, watch.record.probed) =
-            (found, turn.kept - found, found - known);
+        (watch.record.found, watch.record.missed) = (found, turn.kept - found);
 
         *written = true;
-        let stored = self.store_from(found, turn, &handle).await;
+        self.store_from(found, turn, &begun).await?;
+        watch.record.fell_back = begun.fell_back();
         watch.lap(|phases| &mut phases.append_ms);
-        self.checker.audit(Answer { blocks: blocks.into(), known, counted }, expected(turn, 0));
-        stored?;
         if timing.t.is_none() {
             // Set-up stands for many earlier turns, in which the engine would have read these blocks.
-            let blocks = handle.resolve().await?;
-            self.checker.audit(Answer { blocks: blocks.into(), known: found, counted: 0 }, expected(turn, 0));
+            let (all, mut answer) = (turn.kept + turn.appended, self.checker.answer(found));
+            self.load_context(turn, &begun, all, found, &mut answer, watch).await?;
         }
-        self.state.handles.lock().insert(turn.session, handle);
         Ok(())
     }
 
-    async fn open(&self, turn: &PlannedTurn) -> Result<Session> {
+    /// Loads the first `len` blocks that the session has after `turn`.
+    async fn load_context(
+        &self,
+        turn: &PlannedTurn,
+        begun: &Turn,
+        len: u32,
+        held: u32,
+        answer: &mut Answer<'_>,
+        watch: &mut Stopwatch,
+    ) -> Result<u32> {
+        let keys = self.contents.key_list(expected(turn, 0).map(|it| it.key), len);
+        let expect = |answer: &mut Answer, positions: Range<u32>| {
+            answer.expected.extend(expected(turn, positions.start).take(positions.len()));
+        };
+        watch.record.probed = 0;
+        load(begun.stream(&keys), answer, held, watch, expect).await
+    }
+
+    async fn open(&self, turn: &PlannedTurn, cache: &Cache) -> Result<Turn> {
         let name = self.contents.session_name(turn.session);
         if let Some(parent) = turn.parent.filter(|_| turn.kept > 0) {
             let parent = self.contents.session_name(parent);
             let forked = if turn.kept as usize <= MAX_CALL_BLOCKS {
                 let versions: Vec<_> =
                     expected(turn, 0).take(turn.kept as usize).map(|it| self.version(it)).collect();
-                self.cache.fork_exact(&parent, &name, &versions).await
+                cache.fork_exact(&parent, &name, &versions).await
             } else {
-                self.cache.fork(&parent, &name, Some(turn.kept)).await
+                cache.fork(&parent, &name, Some(turn.kept)).await
             };
             if !matches!(forked, Err(Error::Miss(_) | Error::Conflict(_) | Error::Invalid(_))) {
-                return forked;
+                return Ok(forked?.turn());
             }
         }
-        self.cache.open(&name).await
+        cache.turn(&name).await
     }
 
-    async fn store_from(&self, mut at: u32, turn: &PlannedTurn, handle: &Session) -> Result<()> {
-        while at < turn.kept + turn.appended || at < handle.len() {
+    async fn store_from(&self, mut at: u32, turn: &PlannedTurn, begun: &Turn) -> Result<()> {
+        while at < turn.kept + turn.appended || at < begun.listed() {
             let blocks =
                 expected(turn, at).take(MAX_CALL_BLOCKS).map(|it| self.contents.block(it.key, it.bytes));
-            let stored = handle.replace_from(at, blocks.collect()).await?.len() as u32;
+            let stored = begun.append(at, &Vec::from_iter(blocks)).await?.len() as u32;
             add(&self.recorder.counts.stored_blocks, stored);
+            if stored == 0 {
+                break;
+            }
             at += stored;
         }
         Ok(())

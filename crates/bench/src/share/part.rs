@@ -1,23 +1,25 @@
-//! What one host saw, and how the parts of all hosts become one report.
+//! What one machine saw, and how the parts of all machines become one report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::script::StepId;
-use crate::meter::Usage;
-use crate::record::{Counts, Errors, TurnRecord};
+use crate::meter::{Counter, Usage};
+use crate::record::{Counts, Errors, TurnRecord, write_turns};
 use crate::report::Observed;
-use crate::trace::{Header, Host};
+use crate::trace::Header;
 use crate::{BenchError, Report, Rollout, Verify};
 
-/// One host's results.
+/// One machine's results.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Part {
     pub(super) header: Header,
     pub(super) salt: u64,
-    pub(super) host: Host,
     pub(super) verify: Verify,
     pub(super) half_time: Duration,
     pub(super) elapsed: Duration,
@@ -44,25 +46,30 @@ pub(super) struct Load {
 
 impl Report {
     /// Joins the parts of one replay. Hosts that left none are named among the incidents.
-    pub fn merge(mut parts: Vec<Part>) -> Result<Self, BenchError> {
-        parts.sort_by_key(|part| part.host);
+    pub fn merge(mut parts: Vec<Part>, turns_file: Option<&Path>) -> Result<Self, BenchError> {
+        let hosts = Vec::from_iter(parts.iter_mut().flat_map(|part| std::mem::take(&mut part.usage.hosts)));
+        let present = BTreeSet::from_iter(hosts.iter().map(|usage| usage.host));
         let first = parts.first().ok_or_else(|| BenchError::Share("there is no part".into()))?;
-        if parts.windows(2).any(|pair| pair[0].host == pair[1].host || pair[0].salt != pair[1].salt) {
+        if present.len() < hosts.len() || parts.iter().any(|part| part.salt != first.salt) {
             return Err(BenchError::Share("the parts must be of one replay, and of different hosts".into()));
         }
         let mut turns: Vec<_> = parts.iter().flat_map(|part| part.turns.iter().copied()).collect();
         turns.sort_by(|a, b| a.t.total_cmp(&b.t));
-        let (counts, mut usage, mut errors) = (Counts::default(), Usage::default(), BTreeMap::new());
+        let (counts, mut usage, mut errors) =
+            (Counts::default(), Usage { hosts, ..Usage::default() }, BTreeMap::new());
         for part in &parts {
             counts.absorb(&part.counts);
-            usage.absorb(&part.usage);
+            usage.replayer_cpu += part.usage.replayer_cpu;
+            usage.overhead_bytes += part.usage.overhead_bytes;
             for (kind, more) in &part.errors {
                 errors.entry(kind.clone()).or_insert_with(|| Errors { count: 0, ..more.clone() }).count +=
                     more.count;
             }
         }
-        let absent = (0..first.header.hosts)
-            .filter(|host| parts.binary_search_by_key(host, |part| part.host).is_err());
+        if let Some(path) = turns_file {
+            write_turns(&turns, BufWriter::new(File::create(path)?))?;
+        }
+        let absent = (0..first.header.hosts).filter(|host| !present.contains(host));
         Ok(Self::new(Observed {
             routing: crate::Routing::Trace,
             header: &first.header,
@@ -75,7 +82,7 @@ impl Report {
                 .chain(counts.incidents())
                 .collect(),
             groups: None,
-            rollouts: rollouts(&parts, &turns),
+            rollouts: rollouts(&parts, &turns, &usage),
             turns: &turns,
             counts: &counts,
             usage,
@@ -84,10 +91,10 @@ impl Report {
     }
 }
 
-fn rollouts(parts: &[Part], turns: &[TurnRecord]) -> Vec<Rollout> {
+fn rollouts(parts: &[Part], turns: &[TurnRecord], usage: &Usage) -> Vec<Rollout> {
     let mut loads: Vec<_> = parts.iter().flat_map(|part| &part.loads).collect();
     loads.sort_by_key(|load| load.event);
-    let most_sent = parts.iter().map(|part| part.usage.sent_bytes).max().unwrap_or(0);
+    let most_sent = usage.hosts.iter().map(|host| host.timed.get(Counter::SentBytes)).max().unwrap_or(0);
     let rollout = |loads: &[&Load]| {
         let Load { model, version, bytes, .. } = loads[0].clone();
         let t = loads.iter().map(|load| load.t).fold(f64::MAX, f64::min);

@@ -4,6 +4,7 @@
 //! its step ends, which is usually long before the next is due. One that is slow to arrive is also sent by way of
 //! another host, since the link between two machines may be dead.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,10 +28,11 @@ const ATTEMPT_AROUND: Duration = Duration::from_millis(500);
 const MIDDLEMEN_AT_ONCE: u32 = 8;
 const MAX_NOTICE_BYTES: u64 = 256;
 
-/// Everything that this host has heard or said.
+/// Everything that this machine has heard or said.
 pub(super) struct Relay {
     salt: u64,
-    me: Host,
+    /// The hosts on this machine.
+    own: BTreeSet<Host>,
     peers: Vec<String>,
     heard: Mutex<HashMap<Topic, watch::Sender<Option<u64>>>>,
     /// Notices that are on their way.
@@ -43,6 +45,8 @@ pub(super) enum Topic {
     /// 1 if it succeeded.
     Ended(StepId),
     SetUp(Host),
+    /// The first host of a machine whose set-up has failed.
+    Failed,
     /// In microseconds since 1970.
     Start,
     Finished(Host),
@@ -50,8 +54,8 @@ pub(super) enum Topic {
 }
 
 impl Relay {
-    pub(super) fn new(salt: u64, me: Host, peers: Vec<String>) -> Arc<Self> {
-        Arc::new(Self { salt, me, peers, heard: Mutex::default(), unsent: Arc::default() })
+    pub(super) fn new(salt: u64, own: BTreeSet<Host>, peers: Vec<String>) -> Arc<Self> {
+        Arc::new(Self { salt, own, peers, heard: Mutex::default(), unsent: Arc::default() })
     }
 
     /// Takes notices until it is dropped. Those of other replays are ignored.
@@ -69,7 +73,7 @@ impl Relay {
                     && salt == relay.salt
                     && to < relay.peers.len()
                 {
-                    if to == relay.me {
+                    if relay.own.contains(&to) {
                         relay.note(topic, value);
                     } else if relay.hand(to, &text).await.is_err() {
                         return;
@@ -80,10 +84,13 @@ impl Relay {
         }
     }
 
-    /// Tells this host at once, and each of `hosts` until it confirms.
+    /// Tells this machine at once, and that of each of `hosts` until it confirms.
     pub(super) fn tell(self: &Arc<Self>, hosts: impl IntoIterator<Item = Host>, topic: Topic, value: u64) {
         self.note(topic, value);
-        for host in hosts.into_iter().filter(|&host| host != self.me) {
+        let mut machines = BTreeSet::new();
+        for host in
+            hosts.into_iter().filter(|&host| !self.own.contains(&host) && machines.insert(&self.peers[host]))
+        {
             let text = serde_json::to_vec(&(self.salt, host, topic, value)).expect("numbers can be written");
             let (relay, unsent) = (self.clone(), self.unsent.lend());
             tokio::spawn(async move {

@@ -73,8 +73,6 @@ pub(super) enum Action {
 pub(super) struct PlannedTurn {
     pub(super) session: u64,
     pub(super) parent: Option<u64>,
-    /// The session's previous turn was on this host.
-    pub(super) resumes: bool,
     /// The session after this turn.
     pub(super) blocks: Vec<Stretch>,
     /// Its length before this turn, and how much of that stays.
@@ -85,6 +83,8 @@ pub(super) struct PlannedTurn {
     /// How many leading blocks this host's engine has read, and how many the host has held.
     pub(super) read: u32,
     pub(super) held: u32,
+    /// How many the engine has in its own memory.
+    pub(super) in_engine: u32,
     pub(super) appended: u32,
     pub(super) freed: u32,
     /// When the first fault hits a host that the session has been on.
@@ -119,10 +119,17 @@ struct Story {
     forks: Vec<Mark>,
 }
 
+struct Outage {
+    host: Host,
+    from: Duration,
+    noticed: Duration,
+    to: Duration,
+}
+
 struct Writer<'a> {
     trace: &'a Trace,
     me: Host,
-    outages: Vec<(Host, Duration, Duration)>,
+    outages: Vec<Outage>,
     script: Script,
     next_step: StepId,
     next_serial: u64,
@@ -133,9 +140,13 @@ struct Writer<'a> {
 }
 
 impl Script {
-    pub(super) fn new(trace: &Trace, me: Host) -> Result<Self, BenchError> {
+    /// The router hears of a stop after `notice`, and of other faults after [`DETECTION`].
+    pub(super) fn new(trace: &Trace, me: Host, notice: Duration) -> Result<Self, BenchError> {
         let outages = trace.timed.iter().filter_map(|(t, op)| match *op {
-            Op::Fault(Fault { target: Target::Host(host), lasts, .. }) => Some((host, *t, *t + lasts)),
+            Op::Fault(Fault { target: Target::Host(host), lasts, kind }) => {
+                let noticed = *t + if kind == FaultKind::Stop { notice } else { DETECTION };
+                Some(Outage { host, from: *t, noticed, to: *t + lasts })
+            }
             _ => None,
         });
         let mut writer = Writer {
@@ -166,7 +177,6 @@ impl Script {
 impl<'a> Writer<'a> {
     fn add(&mut self, t: Option<Duration>, op: &'a Op) -> Result<(), &'static str> {
         match op {
-            _ if self.trace.header.ranks() > 1 => return Err("an engine of several ranks"),
             Op::Turn(_) if self.trace.header.has_state() => return Err("a turn with state"),
             Op::Turn(turn @ Turn { host: Place::Host(host), .. }) => self.turn(t, turn, *host),
             Op::Turn(_) => return Err("a turn at \"home\""),
@@ -222,7 +232,6 @@ impl<'a> Writer<'a> {
     fn turn(&mut self, t: Option<Duration>, turn: &Turn, wanted: Host) {
         let mut story = std::mem::take(&mut self.stories[turn.session.0]);
         let (start, host) = self.route(t, wanted, self.spare(turn.session));
-        let resumes = story.latest.first().is_some_and(|latest| latest.host == host);
         let mut after = std::mem::take(&mut story.latest);
         if let Some(source) = turn.from {
             let parent = &self.stories[source.session.0];
@@ -253,7 +262,7 @@ impl<'a> Writer<'a> {
                 stable: story.lowest_cut.unwrap_or(kept),
                 appended: turn.append,
                 freed: own - (kept - story.inherited),
-                resumes,
+                in_engine: turn.held,
                 listed,
                 kept,
                 read,
@@ -293,10 +302,8 @@ impl<'a> Writer<'a> {
         after: Marks,
         action: impl FnOnce(&mut Self) -> Action,
     ) -> Mark {
-        let outages =
-            self.outages.iter().filter(|&&(victim, from, to)| victim == host && to - from > DETECTION);
-        let noticed =
-            outages.map(|(_, from, _)| *from + DETECTION).filter(|&noticed| Some(noticed) > start).min();
+        let outages = self.outages.iter().filter(|it| it.host == host && it.to > it.noticed);
+        let noticed = outages.map(|it| it.noticed).filter(|&noticed| Some(noticed) > start).min();
         let until = t.map(|t| (t + TIMEOUT).min(noticed.unwrap_or(Duration::MAX)));
         let mark = Mark { id: self.next_step, host, until, doomed: until.is_some() && until == noticed };
         if host == self.me {
@@ -318,24 +325,24 @@ impl<'a> Writer<'a> {
 
     /// When and where an event for `wanted` starts.
     fn route(&self, t: Option<Duration>, wanted: Host, spare: Host) -> (Option<Duration>, Host) {
-        let Some(from) = self.outage(wanted, t) else { return (t, wanted) };
-        let (start, hosts) = (t.max(Some(from + DETECTION)), self.trace.header.hosts);
+        let Some(noticed) = self.outage(wanted, t) else { return (t, wanted) };
+        let (start, hosts) = (t.max(Some(noticed)), self.trace.header.hosts);
         let healthy =
             (spare..spare + hosts).map(|host| host % hosts).find(|&host| self.outage(host, start).is_none());
         (start, healthy.unwrap_or(wanted))
     }
 
-    /// The start of a fault that `host` has at `t`, and that lasts long enough to be noticed.
+    /// When the fault that `host` has at `t` is noticed, if it lasts so long.
     fn outage(&self, host: Host, t: Option<Duration>) -> Option<Duration> {
         let t = t?;
-        let mut outages = self.outages.iter();
-        outages
-            .find(|&&(victim, from, to)| victim == host && (from..to).contains(&t) && to - from > DETECTION)
-            .map(|it| it.1)
+        self.outages
+            .iter()
+            .find(|it| it.host == host && (it.from..it.to).contains(&t) && it.to > it.noticed)
+            .map(|it| it.noticed)
     }
 
     fn first_hit(&self, host: Host) -> Duration {
-        self.outages.iter().find(|outage| outage.0 == host).map_or(Duration::MAX, |outage| outage.1)
+        self.outages.iter().find(|outage| outage.host == host).map_or(Duration::MAX, |outage| outage.from)
     }
 
     fn spare(&self, session: SessionIndex) -> Host {

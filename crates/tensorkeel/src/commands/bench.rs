@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tensorkeel_bench::{Bench, FETCH_LIMIT, Options, Routing, Trace, Verify};
-use tensorkeel_cluster::{ClusterOptions, LocalCluster};
+use tensorkeel_cluster::{ClusterOptions, Cores, LocalCluster};
 
 use crate::output::Output;
 
@@ -18,12 +18,8 @@ const MAX_WORKERS: usize = 8;
 pub(crate) struct Args {
     /// A trace, such as bench/generate.py writes, or - for standard input
     trace: PathBuf,
-    // `all` compares every byte of every answer. Off because the replayer shares its machine with the nodes
-    // (journal/replayer.md). Run it once for each published figure. Its cost was not measured;
-    // journal/final-measurements.md lists such runs, which found no wrong block.
-    /// How much of each answer is compared after the clock has stopped
-    #[arg(long, value_enum, default_value_t = Extent::New)]
-    verify: Extent,
+    #[command(flatten)]
+    engines: EngineArgs,
     // `picker` halves the tail of `workday` (journal/routing-by-cost.md). Off because a trace's hosts stand for any router,
     // and figures with ours are quoted apart. Turn it on to measure the picker.
     /// Who chooses each turn's host
@@ -37,27 +33,6 @@ pub(crate) struct Args {
     /// Writes each turn's wait and its phases to this file, as JSON Lines
     #[arg(long, value_name = "PATH")]
     turns_file: Option<PathBuf>,
-    /// How many threads make the engines' calls [default: half of the cores, up to 16]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
-    threads: Option<u16>,
-    // Imitates an engine that cannot name a put's predecessor; turn it on to measure those. Off because vLLM
-    // and transformers can. It gains nothing: `workday` by keys and without disks had tails of 8,052 to 9,009
-    // ms with it, and 7,910 to 8,946 without (journal/one-store.md).
-    /// Does not tell the layer which key a request's new ones follow
-    #[arg(long)]
-    no_after: bool,
-    // Imitates a router that is told of stops: the tail of `turns-rolling` was 54 to 240 ms, against 1,084
-    // (journal/rolling-restarts.md). Off because the usual rule tells the router of no fault. Turn it on to
-    // measure a planned restart.
-    /// Redirects a host's turns from its SIGTERM until it is ready again [default: once it has been gone for 1 s]
-    #[arg(long)]
-    announce_stops: bool,
-    // Fewer misses in overload: 2% on `workday --load 2`, against 11 to 15%. Off because the longest call
-    // then took 13.3 s instead of 4.5: journal/second-round-benchmarks.md. Turn it on to measure engines that
-    // give no fetch limit.
-    /// Waits for every block that exists, even if recomputing it would be quicker
-    #[arg(long)]
-    no_shedding: bool,
     // Shows what sparing the drives costs: on `workday`, 9.1 MB/s cut wear from 1.03 to 0.40, and raised the
     // tail from 511 to 5,650 ms (journal/disk-tier.md). Off for that cost. Set it to model drives that bear
     // few writes.
@@ -83,8 +58,40 @@ pub(crate) struct Args {
     keep_files: bool,
 }
 
+/// How the engines behave, on one machine or on many.
+#[derive(Debug, clap::Args)]
+pub(super) struct EngineArgs {
+    // `all` compares every byte of every answer. Off because the replayer shares its machine with the nodes
+    // (journal/replayer.md). Run it once for each published figure. Its cost was not measured;
+    // journal/final-measurements.md lists such runs, which found no wrong block.
+    /// How much of each answer is compared after the clock has stopped
+    #[arg(long, value_enum, default_value_t = Extent::New)]
+    verify: Extent,
+    /// How many threads make the engines' calls [default: half of the cores, up to 16]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    // Imitates an engine that cannot name a put's predecessor; turn it on to measure those. Off because vLLM
+    // and transformers can. It gains nothing: `workday` by keys and without disks had tails of 8,052 to 9,009
+    // ms with it, and 7,910 to 8,946 without (journal/one-store.md).
+    /// Does not tell the layer which key a request's new ones follow
+    #[arg(long)]
+    no_after: bool,
+    // Imitates a router that is told of stops: the tail of `turns-rolling` was 54 to 240 ms, against 1,084
+    // (journal/rolling-restarts.md). Off because the usual rule tells the router of no fault. Turn it on to
+    // measure a planned restart.
+    /// Redirects a host's turns from its SIGTERM until it is ready again [default: once it has been gone for 1 s]
+    #[arg(long)]
+    announce_stops: bool,
+    // Fewer misses in overload: 2% on `workday --load 2`, against 11 to 15%. Off because the longest call
+    // then took 13.3 s instead of 4.5: journal/second-round-benchmarks.md. Turn it on to measure engines that
+    // give no fetch limit.
+    /// Waits for every block that exists, even if recomputing it would be quicker
+    #[arg(long)]
+    no_shedding: bool,
+}
+
 #[derive(Debug, Clone, Copy, clap::ValueEnum)]
-pub(super) enum Extent {
+enum Extent {
     /// Every byte of the blocks that are new to an engine, and a random word of each other block
     New,
     /// Every byte
@@ -99,11 +106,19 @@ enum Router {
     Picker,
 }
 
-impl From<Extent> for Verify {
-    fn from(extent: Extent) -> Self {
-        match extent {
-            Extent::New => Self::New,
-            Extent::All => Self::All,
+impl From<EngineArgs> for Options {
+    fn from(args: EngineArgs) -> Self {
+        Self {
+            verify: match args.verify {
+                Extent::New => Verify::New,
+                Extent::All => Verify::All,
+            },
+            threads: args.threads.map(usize::from),
+            withhold_after: args.no_after,
+            announce_stops: args.announce_stops,
+            fetch_limit: (!args.no_shedding).then_some(FETCH_LIMIT),
+            progress: true,
+            ..Self::default()
         }
     }
 }
@@ -116,6 +131,8 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let trace = read(&args.trace).with_context(|| format!("cannot read {}", args.trace.display()))?;
     let fitting = trace.cluster_options()?;
+    // Whatever this starts, but for the nodes and their engines, stays off the hosts' processors.
+    Cores::beside(&fitting.host_cores)?.confine()?;
     let cluster_options = ClusterOptions {
         binary: Some(std::env::current_exe()?),
         write_budget_bytes_per_s: args.write_budget,
@@ -125,18 +142,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
         keep_files: args.keep_files || fitting.keep_files,
         ..fitting
     };
-    let verify = args.verify.into();
-    let threads = args.threads.map(usize::from);
-    let options = Options {
-        verify,
-        threads,
-        routing,
-        turns_file: args.turns_file,
-        withhold_after: args.no_after,
-        announce_stops: args.announce_stops,
-        fetch_limit: (!args.no_shedding).then_some(FETCH_LIMIT),
-        progress: true,
-    };
+    let options = Options { routing, turns_file: args.turns_file, ..args.engines.into() };
 
     // This runtime has the cluster, the faults and the rollouts. Turns run on the replayer's own threads.
     let workers = std::thread::available_parallelism()?.get().min(MAX_WORKERS);

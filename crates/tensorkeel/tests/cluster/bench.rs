@@ -7,9 +7,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
-use tensorkeel_bench::{Bench, Options, Report, Routing, Share, Trace, Verify};
+use tensorkeel_bench::{Bench, BenchError, Options, Part, Report, Routing, Share, Trace, Verify};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 use tokio::net::TcpListener;
 
@@ -100,7 +100,7 @@ async fn the_picker_spreads_what_the_trace_sends_to_one_host() {
     events.extend((0..6).map(|session| turn(json!(0.2), session)));
     events.push(json!({"t": 0.2, "op": "request", "host": 0, "keys": [[0, 4]]}));
     let routing = Routing::Picker { hint: Duration::from_millis(100) };
-    let (bench, _cluster) = set_up_with(&trace(3, &events), routing).await;
+    let (bench, _cluster) = set_up_with(&trace(3, &events), routing, &[]).await;
 
     let Report { router, hint_ms, waits, wrong_blocks, .. } = bench.run().await.unwrap();
 
@@ -109,7 +109,7 @@ async fn the_picker_spreads_what_the_trace_sends_to_one_host() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn several_ranks_fork_move_and_find_a_flipped_bit() {
+async fn several_ranks_put_fork_and_move() {
     let request = |t| json!({"t": t, "op": "request", "host": 0, "keys": [[0, 20]]});
     let events = [
         request(json!(null)),
@@ -118,13 +118,11 @@ async fn several_ranks_fork_move_and_find_a_flipped_bit() {
         json!({"t": 0, "op": "turn", "session": 1, "host": 2, "append": 1, "from": {"session": 0, "blocks": 6}}),
         json!({"t": 0, "op": "turn", "session": 1, "host": 1, "append": 1}),
     ];
-    let (bench, cluster) = set_up(&trace(3, &events).replacen('{', r#"{"ranks":4,"#, 1)).await;
-
-    flip_a_bit(&cluster);
+    let (bench, _cluster) = set_up(&trace(3, &events).replacen('{', r#"{"ranks":4,"#, 1)).await;
 
     let report = bench.run().await.unwrap();
     assert_eq!((report.ranks, report.waits.failed_turns, report.waits.missed_blocks), (4, 0, 0), "{report}");
-    assert_eq!(report.wrong_blocks, 1);
+    assert_eq!(report.wrong_blocks, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -258,27 +256,98 @@ fn writers_publish_a_delta_of_which_each_host_takes_a_part() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_flipped_bit_in_a_loaded_shard_is_found() {
+async fn a_flipped_bit_in_a_loaded_shard_is_mended_by_the_clients_own_check() {
     let publish = json!({"op": "publish", "model": "m", "version": "1", "host": 0, "shards": 1, "shard_bytes": 1 << 20});
     let load = |t| json!({"t": t, "op": "load", "model": "m", "version": "1", "hosts": [0]});
     let (bench, cluster) = set_up(&trace(2, &[publish, load(json!(null)), load(json!(0))])).await;
 
     flip_a_bit(&cluster);
 
-    assert_eq!(bench.run().await.unwrap().wrong_blocks, 1);
+    let report = bench.run().await.unwrap();
+    assert_eq!((report.wrong_blocks, report.rollouts[0].hosts), (0, 1), "{report}");
+    assert_eq!(cluster.connect(0).await.unwrap().status().await.unwrap().damaged_chunks, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_block_is_wrong_and_is_missed_unless_the_engine_holds_it() {
+    let turn = |t, append, held| json!({"t": t, "op": "turn", "session": 0, "host": 0, "append": append, "held": held});
+    let request = |t, _, held| json!({"t": t, "op": "request", "host": 0, "keys": [[0, 20]], "held": held});
+    for event in [turn, request] {
+        for (held, missed) in [(0, 20), (20, 0)] {
+            let text = trace(1, &[event(json!(null), 20, 0), event(json!(0), 0, held)]);
+            let (bench, cluster) = set_up(&text.replacen('{', r#"{"ranks":2,"#, 1)).await;
+
+            flip_a_bit(&cluster);
+
+            let report = bench.run().await.unwrap();
+            assert_eq!((report.wrong_blocks, report.waits.missed_blocks), (1, missed), "{text}{report}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_breakdown_names_the_source_and_the_owner_that_a_turn_waited_for() {
+    let turn = |t, host| json!({"t": t, "op": "turn", "session": 0, "host": host, "append": 100});
+    let text = trace(3, &[turn(json!(null), 2), turn(json!(0), 1)]);
+    let (bench, _cluster) = set_up_with(&text, Routing::Trace, &["--spare-copies=never"]).await;
+
+    let report = json!(bench.run().await.unwrap());
+
+    let breakdown = &report["breakdown"];
+    let waits = breakdown["waited_for"].as_array().unwrap();
+    assert!(waits.iter().any(|it| it["cause"] == "source" && it["node"] == "host-2"), "{breakdown}");
+    assert!(waits.iter().any(|it| it["cause"] == "owner" && it["node"].is_string()), "{breakdown}");
+    assert!(
+        waits.iter().filter_map(|it| it["ms"].as_f64()).sum::<f64>() <= report["tail_ms"].as_f64().unwrap()
+    );
+    let by_kind = breakdown["messages_per_turn"].as_object().unwrap();
+    assert!(by_kind.contains_key("Fetch::Describe") && breakdown["connections_per_s"].as_f64() > Some(0.0));
+    assert_eq!(breakdown["last_host"]["node"], "host-1");
+}
+
+#[test]
+fn held_blocks_are_found_but_not_probed() {
+    let turn =
+        |t, host, held| json!({"t": t, "op": "turn", "session": 0, "host": host, "append": 10, "held": held});
+    let (_, turns) = replay(2, &[turn(json!(null), 0, 0), turn(json!(0), 1, 6), turn(json!(0.01), 0, 99)]);
+
+    let column = |name| turns.iter().map(|turn| turn[name].as_u64().unwrap()).collect::<Vec<_>>();
+    assert_eq!(["found", "probed"].map(column), [[10, 20], [4, 0]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_gets_its_own_processors_and_chunks_of_a_real_hosts_length() {
+    let turn = json!({"op": "turn", "session": 0, "host": 0, "append": 64});
+    let text = trace(1, &[turn]).replacen('{', r#"{"host_cores":1,"real_block_bytes":2097152,"#, 1);
+    let (_bench, cluster) = set_up(&text).await;
+
+    let (pid, own) =
+        (cluster.pid(0).unwrap(), format!("Cpus_allowed_list:\t{}\n", cluster.host_cores()[0].0[0]));
+    let statuses = |pid| {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok())
+    };
+    assert!(statuses(pid).all(|status| status.contains(&own)));
+    assert!(statuses(std::process::id()).any(|status| status.contains("engines") && status.contains(&own)));
+    assert!(fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains("--processors=1\0"));
+    assert_eq!(cluster.connect(0).await.unwrap().status().await.unwrap().chunks, 4);
+
+    let greedy = Trace::read(text.replace(r#""host_cores":1"#, r#""host_cores":9999"#).as_bytes()).unwrap();
+    assert!(greedy.cluster_options().unwrap_err().to_string().contains("need 9999 processors"));
 }
 
 async fn set_up(text: &str) -> (Bench, Arc<LocalCluster>) {
-    set_up_with(text, Routing::Trace).await
+    set_up_with(text, Routing::Trace, &[]).await
 }
 
-async fn set_up_with(text: &str, routing: Routing) -> (Bench, Arc<LocalCluster>) {
+async fn set_up_with(text: &str, routing: Routing, flags: &[&str]) -> (Bench, Arc<LocalCluster>) {
     let trace = Trace::read(text.as_bytes()).unwrap();
-    let shape = ClusterOptions {
+    let mut shape = ClusterOptions {
         binary: Some(BINARY.into()),
         metadata_members: 1,
         ..trace.cluster_options().unwrap()
     };
+    shape.node_args.extend(flags.iter().map(|flag| flag.to_string()));
     let cluster = Arc::new(LocalCluster::start(shape).await.unwrap());
     let options = Options { verify: Verify::All, routing, ..Options::default() };
     (Bench::set_up(trace, cluster.clone(), options).await.unwrap(), cluster)
@@ -419,33 +488,73 @@ async fn a_share_notices_blocks_that_are_not_those_of_its_trace() {
     assert_eq!(report.wrong_blocks, 2, "{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_plays_several_hosts_with_ranks() {
+    let turn = |t, host| json!({"t": t, "op": "turn", "session": 0, "host": host, "append": 20});
+    let events = [turn(json!(null), 0), turn(json!(0), 1), turn(json!(0), 2), turn(json!(0), 3)];
+    let text = trace(4, &events).replacen('{', r#"{"ranks":2,"#, 1);
+
+    let report = merged(shares(&[&text, &text], 2).await);
+
+    let waits = &report.waits;
+    assert_eq!(
+        (waits.turns, waits.failed_turns, waits.missed_blocks, report.wrong_blocks),
+        (3, 0, 0, 0),
+        "{report}"
+    );
+    assert!(report.incidents.is_empty() && report.breakdown.recorded == 1.0, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_set_up_that_fails_on_one_machine_ends_the_others() {
+    let publish =
+        json!({"op": "publish", "model": "m", "version": "", "host": 1, "shards": 1, "shard_bytes": 9});
+    let text = trace(2, &[publish]);
+
+    let errors = shares(&[&text, &text], 1).await.into_iter().map(|it| it.unwrap_err().to_string());
+
+    let errors = Vec::from_iter(errors);
+    assert!(
+        errors[0].contains("failed on the machine of host 1") && errors[1].contains("set up host 1"),
+        "{errors:?}"
+    );
+}
+
 /// Replays on each host its share of the events that are given for it.
 async fn replay_in_shares(events: &[&[Value]]) -> Report {
-    let hosts = events.len();
-    let traces: Vec<_> =
-        events.iter().map(|events| Trace::read(trace(hosts, events).as_bytes()).unwrap()).collect();
+    let texts = Vec::from_iter(events.iter().map(|own| trace(events.len(), own)));
+    merged(shares(&Vec::from_iter(&texts), 1).await)
+}
+
+fn merged(parts: Vec<Result<Part, BenchError>>) -> Report {
+    let parts = Vec::from_iter(parts.into_iter().map(Result::unwrap));
+    Report::merge(serde_json::from_slice(&serde_json::to_vec(&parts).unwrap()).unwrap(), None).unwrap()
+}
+
+/// Each machine has a trace, and so many consecutive hosts.
+async fn shares(texts: &[&String], hosts_each: usize) -> Vec<Result<Part, BenchError>> {
+    let traces = Vec::from_iter(texts.iter().map(|text| Trace::read(text.as_bytes()).unwrap()));
     let fitting = traces[0].cluster_options().unwrap();
     let shape = ClusterOptions { binary: Some(BINARY.into()), metadata_members: 1, ..fitting };
     let cluster = LocalCluster::start(shape).await.unwrap();
-    let listeners = try_join_all((0..hosts).map(|_| TcpListener::bind("127.0.0.1:0"))).await.unwrap();
-    let peers: Vec<_> = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
-    let names: Vec<_> = (0..hosts).map(|host| cluster.name(host).to_string()).collect();
-    let replays = listeners.into_iter().enumerate().map(|(host, listener)| {
-        let (socket, peers, names) = (cluster.socket(host).unwrap(), peers.clone(), names.clone());
-        Share {
-            host,
-            socket,
-            peers,
-            names,
+    let listeners = try_join_all(texts.iter().map(|_| TcpListener::bind("127.0.0.1:0"))).await.unwrap();
+    let address = |host: usize| listeners[host / hosts_each].local_addr().unwrap().to_string();
+    let (peers, names): (Vec<_>, Vec<_>) =
+        (0..cluster.hosts()).map(|host| (address(host), cluster.name(host))).unzip();
+    let replays = listeners.into_iter().enumerate().map(|(machine, listener)| {
+        let own = (machine * hosts_each..).take(hosts_each);
+        let share = Share {
+            hosts: own.map(|host| (host, cluster.socket(host).unwrap())).collect(),
+            cores: Vec::new(),
+            peers: peers.clone(),
+            names: names.clone(),
             listener,
             salt: 7,
+            set_up_over: None,
             start: None,
-            verify: Verify::All,
-            withhold_after: false,
-            fetch_limit: None,
-        }
-        .replay(&traces[host])
+            options: Options { verify: Verify::All, ..Options::default() },
+        };
+        share.replay(&traces[machine])
     });
-    let parts = try_join_all(replays).await.unwrap();
-    Report::merge(serde_json::from_slice(&serde_json::to_vec(&parts).unwrap()).unwrap()).unwrap()
+    join_all(replays).await
 }
