@@ -12,4 +12,4 @@
 
 **Cost.** Open weights wake four times a second.
 
-**Left.** An engine that takes over a second to reconnect is [unprotected until it has](prune-misses-a-stopped-engine.md).
+**Replaced.** An engine that took over a second to reconnect was unprotected, so it now [holds a kernel lock](prune-misses-a-stopped-engine.md).

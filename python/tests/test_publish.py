@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import struct
 import subprocess
 import sys
@@ -173,6 +174,34 @@ def test_a_prune_spares_the_version_that_a_living_process_has_loaded_last(
         refused.shards["absent"]
 
     assert trainer.prune("m", keep_last=1) == ["1", "2", "4"]
+
+
+def test_a_prune_spares_what_an_engine_uses_that_is_stopped_while_its_node_restarts(
+    small_cluster: tk.LocalCluster,
+) -> None:
+    trainer = small_cluster.connect(0)
+    for version in "1234":
+        trainer.publish("m", version, {"a": version.encode()})
+    code = f"""
+import tensorkeel
+client = tensorkeel.connect({str(small_cluster.socket(2))!r})
+still_open = client.weights("m", "1")
+client.weights("m", "2").release()
+print(flush=True)
+input()
+"""
+    with subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as it:
+        try:
+            assert it.stdout and it.stdout.readline()
+            it.send_signal(signal.SIGSTOP)
+            small_cluster.restart(2)
+            small_cluster.wait_ready()
+
+            assert trainer.prune("m", keep_last=1) == ["3"]
+        finally:
+            it.kill()
+
+    assert trainer.prune("m", keep_last=1) == ["1", "2"]
 
 
 def test_a_process_that_can_no_longer_connect_loads_weights_and_prunes_spare_them(

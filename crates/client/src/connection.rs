@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::{Handle, Request, Response, Welcome};
 use tensorkeel_core::{ClusterId, Error, Result, Stamp};
-use tensorkeel_memory::{Filler, Mapping, Tenancy};
+use tensorkeel_memory::{Filler, Mapping, Tenancy, VersionLocks};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout_at};
 
-use crate::claims::Claimants;
 use crate::deadline::Deadline;
 use crate::handshake::{self, Paging};
 use crate::length::Length;
@@ -28,7 +27,7 @@ pub(crate) struct Connection {
     pub(crate) welcome: Welcome,
     pub(crate) mapping: Mapping,
     pub(crate) filler: Filler,
-    pub(crate) claimants: Claimants,
+    pub(crate) version_locks: Arc<VersionLocks>,
     tenancy: Option<Tenancy>,
     /// Read for each connection, since a process that was restored has another.
     clock_offset_us: i64,
@@ -45,12 +44,11 @@ pub(crate) enum Effect {
 
 impl Connection {
     pub(crate) async fn open(path: &Path, paging: Paging) -> Result<Arc<Self>> {
-        let (socket, welcome, (mapping, filler, tenancy), clock_offset_us) =
+        let (socket, welcome, (mapping, filler, tenancy, version_locks), clock_offset_us) =
             handshake::greet(path, paging).await?;
         let (wire, task) =
             Wire::start(socket, welcome.protocol).map_err(|error| Error::Unavailable(error.to_string()))?;
-        let claimants = Claimants::default();
-        let this = Arc::new(Self { wire, welcome, mapping, filler, claimants, tenancy, clock_offset_us });
+        let this = Arc::new(Self { wire, welcome, mapping, filler, version_locks, tenancy, clock_offset_us });
         tokio::spawn(Self::reclaim_after(Arc::downgrade(&this), task));
         Ok(this)
     }

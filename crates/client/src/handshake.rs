@@ -5,18 +5,19 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tensorkeel_core::engine::{Hello, Welcome, offset_from_node_us, own_clock_us, own_directory_name};
 use tensorkeel_core::{Error, Name, NodeId, PROTOCOL_VERSION, Protocol, Protocols, Result, frame};
-use tensorkeel_memory::{Filler, Mapping, Tenancy};
+use tensorkeel_memory::{Filler, Mapping, Tenancy, VersionLocks};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 
 const MAX_WELCOME_BYTES: usize = 4096;
 
 /// The node's memory in this process. Without a tenancy, all of the arena stays for as long as it is mapped.
-pub(crate) type Memory = (Mapping, Filler, Option<Tenancy>);
+pub(crate) type Memory = (Mapping, Filler, Option<Tenancy>, Arc<VersionLocks>);
 
 /// When the pages of the node's arena are mapped.
 #[derive(Debug, Clone, Copy)]
@@ -45,7 +46,7 @@ pub(crate) async fn greet(
 }
 
 /// The same, but it gives the memory's descriptors and maps nothing.
-pub(crate) async fn hello(path: &Path) -> Result<(std::os::unix::net::UnixStream, Welcome, Vec<OwnedFd>)> {
+async fn hello(path: &Path) -> Result<(std::os::unix::net::UnixStream, Welcome, Vec<OwnedFd>)> {
     let failed = |error| Error::Unavailable(format!("no node answers at {}: {error}", path.display()));
     if let Some(stranger) = squatter(path).map_err(failed)? {
         return Err(Error::Denied(format!("the directory of {} belongs to user {stranger}", path.display())));
@@ -93,7 +94,7 @@ async fn exchange(socket: &mut UnixStream) -> io::Result<(Result<Welcome>, Vec<O
 
 fn receive(socket: &UnixStream, received: &mut Vec<u8>, descriptors: &mut Vec<OwnedFd>) -> io::Result<()> {
     let mut bytes = [0; MAX_WELCOME_BYTES];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let len =
         recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
@@ -111,7 +112,7 @@ fn receive(socket: &UnixStream, received: &mut Vec<u8>, descriptors: &mut Vec<Ow
 
 fn map(descriptors: Vec<OwnedFd>, paging: Paging) -> io::Result<Memory> {
     let missing = |_| io::Error::other("its descriptors did not arrive (too many open files?)");
-    let [arena, index] = descriptors.try_into().map_err(missing)?;
+    let [arena, index, locks] = descriptors.try_into().map_err(missing)?;
     let tenancy = Tenancy::new(&arena).ok();
     let arena = tenancy.as_ref().map_or(arena.as_fd(), Tenancy::as_fd);
     let mapping = match paging {
@@ -119,5 +120,5 @@ fn map(descriptors: Vec<OwnedFd>, paging: Paging) -> io::Result<Memory> {
         Paging::OnDemand => Mapping::on_demand(arena, index)?,
     };
     let filler = Filler::new(arena, &mapping)?;
-    Ok((mapping, filler, tenancy))
+    Ok((mapping, filler, tenancy, VersionLocks::new(locks)))
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{Deref, Range};
 use std::path::Path;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use tensorkeel_core::weights::{
     Blob, CHUNK_BYTES, ChunkHashes, Hash, Manifest, ModelName, ShardName, VersionName,
 };
 use tensorkeel_core::{Error, Name, Result};
-use tensorkeel_memory::{Joined, PrivateExtent};
+use tensorkeel_memory::{Joined, PrivateExtent, VersionLock};
 
 use crate::blocks::Checking;
 use crate::connection::{Connection, Effect, answered};
@@ -23,9 +23,6 @@ use crate::payload::{on_threads, outcome_of, threads_for};
 use crate::pins::Unlisted;
 use crate::tensors::TensorIndex;
 use crate::{Client, DEFAULT_TIMEOUT};
-
-/// How often open weights look for a new life of their node.
-pub(crate) const RESTART_POLL: Duration = Duration::from_millis(250);
 
 /// Some or all shards of one version. They stay in memory until this, its clones, and every
 /// [`Shard`] and tensor taken from it are dropped. All engines on a node share one copy.
@@ -41,6 +38,8 @@ struct Pinned {
     client: Client,
     connection: Arc<Connection>,
     opened: Opened,
+    /// The pin ends with this life of the node, and this does not.
+    lock: Arc<VersionLock>,
     /// For each shard, where it lies, once it is known to have arrived.
     places: Vec<OnceLock<Arc<Place>>>,
 }
@@ -103,33 +102,13 @@ impl Client {
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let opened = answered!(response, Response::Weights(WeightsResponse::Opened(opened)) => opened)?;
         let places = opened.shards.iter().map(|_| OnceLock::new()).collect();
-        let pinned =
-            Arc::new(Pinned { client: self.with_timeout(DEFAULT_TIMEOUT), connection, opened, places });
-        tokio::spawn(Self::tell_later_lives(model.clone(), Arc::downgrade(&pinned)));
+        let lock = connection.version_locks.lock(&model, &opened.version).map_err(|error| {
+            connection.wire.post(Request::Release(opened.pin));
+            Error::Unavailable(format!("cannot lock {model}@{} against prunes: {error}", opened.version))
+        })?;
+        let client = self.with_timeout(DEFAULT_TIMEOUT);
+        let pinned = Arc::new(Pinned { client, connection, opened, lock, places });
         Ok(Weights { pinned, model, tensors: Arc::default(), timeout: deadline.timeout })
-    }
-
-    /// Weights outlast their node. Each of its later lives learns that they are open, so that no prune deletes them.
-    async fn tell_later_lives(model: ModelName, weights: Weak<Pinned>) {
-        let mut told = None::<Pinned>;
-        loop {
-            tokio::time::sleep(RESTART_POLL).await;
-            let (client, version) = match weights.upgrade() {
-                Some(it) if told.as_ref().unwrap_or(&it).connection.wire.is_broken() => {
-                    (it.client.clone(), it.opened.version.clone())
-                }
-                Some(_) => continue,
-                None => return,
-            };
-            let (request, deadline) =
-                (Request::Weights(WeightsRequest::StillOpen(model.clone(), version)), client.deadline());
-            if let Ok(connection) = client.connection(deadline).await
-                && let Ok(Response::Weights(WeightsResponse::Opened(opened))) =
-                    connection.call(request, Effect::Reads, deadline).await
-            {
-                told = Some(Pinned { client, connection, opened, places: Vec::new() });
-            }
-        }
     }
 
     /// Has `nodes` load the named shards, or all, and keep them until [`Self::withdraw`], also across
@@ -160,8 +139,8 @@ impl Weights {
         &self.model
     }
 
-    pub(crate) fn connection(&self) -> &Arc<Connection> {
-        &self.pinned.connection
+    pub(crate) fn lock(&self) -> &Arc<VersionLock> {
+        &self.pinned.lock
     }
 
     pub(crate) fn socket(&self) -> &Path {
@@ -223,7 +202,7 @@ impl Weights {
     }
 
     async fn arrival(&self, positions: Range<usize>, deadline: Deadline) -> Result<()> {
-        let Pinned { client, connection, opened, places } = &*self.pinned;
+        let Pinned { client, connection, opened, places, .. } = &*self.pinned;
         let awaited: Vec<usize> = positions.filter(|&at| places[at].get().is_none()).collect();
         if awaited.is_empty() {
             return Ok(());

@@ -28,6 +28,7 @@ mod region;
 mod space;
 mod streaming;
 mod tenancy;
+mod version_locks;
 
 pub use arena::{Arena, Usage};
 pub use chunk::{Chunk, WeakChunk};
@@ -40,3 +41,4 @@ pub use private::PrivateExtent;
 pub use space::{Full, footprint};
 pub use streaming::copy_and_hash;
 pub use tenancy::Tenancy;
+pub use version_locks::{VersionLock, VersionLockFile, VersionLocks};

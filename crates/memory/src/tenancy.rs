@@ -107,13 +107,18 @@ pub(crate) fn lock_all(file: BorrowedFd, bytes: u64) -> io::Result<()> {
 }
 
 /// One of the locks that other descriptions have in `range`.
-fn foreign_lock(file: BorrowedFd, range: &Range<u64>) -> io::Result<Option<Range<u64>>> {
+pub(crate) fn foreign_lock(file: BorrowedFd, range: &Range<u64>) -> io::Result<Option<Range<u64>>> {
     let lock = control(file, libc::F_OFD_GETLK, libc::F_WRLCK, range)?;
     let end = if lock.l_len == 0 { u64::MAX } else { (lock.l_start + lock.l_len) as u64 };
     Ok((c_int::from(lock.l_type) != libc::F_UNLCK).then_some(lock.l_start as u64..end))
 }
 
-fn control(file: BorrowedFd, command: c_int, kind: c_int, range: &Range<u64>) -> io::Result<libc::flock> {
+pub(crate) fn control(
+    file: BorrowedFd,
+    command: c_int,
+    kind: c_int,
+    range: &Range<u64>,
+) -> io::Result<libc::flock> {
     let mut lock = libc::flock {
         l_type: kind as c_short,
         l_whence: libc::SEEK_SET as c_short,

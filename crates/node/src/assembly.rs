@@ -156,7 +156,7 @@ async fn serve(
         &config,
         clock,
         &transport,
-        memory.clone(),
+        &engines,
         saves.clone(),
         directory.clone(),
         damaged_chunks.clone(),

@@ -74,8 +74,9 @@ impl Host {
             }),
             &mut bytes,
         );
-        let descriptors = node.store.descriptors();
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let ([arena, index], locks) = (node.store.descriptors(), tempfile::tempfile().unwrap());
+        let descriptors = [arena, index, std::os::fd::AsFd::as_fd(&locks)];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&descriptors));
         sendmsg(&node.socket, &[IoSlice::new(&bytes)], &mut control, SendFlags::empty()).unwrap();

@@ -1,7 +1,7 @@
 //! What an engine and its node say to each other over their Unix socket.
 //!
 //! The engine sends a [`Hello`]. The node answers `Result<Welcome>`, with the descriptors of its shared
-//! memory attached. Then [`Call`]s and [`Answer`]s flow in [`crate::frame`]s, answered in any order.
+//! memory and of its lock file attached. Then [`Call`]s and [`Answer`]s flow in [`crate::frame`]s, answered in any order.
 
 mod admin;
 mod clock;
@@ -185,11 +185,9 @@ impl Request {
                 | Self::Weights(
                     WeightsRequest::Open(_)
                         | WeightsRequest::OpenUpcoming(_)
-                        | WeightsRequest::StillOpen(..)
                         | WeightsRequest::Describe(..)
                         | WeightsRequest::Await(_)
                         | WeightsRequest::Mend(_)
-                        | WeightsRequest::Claim(_)
                 )
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map | AdminRequest::Timings)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })

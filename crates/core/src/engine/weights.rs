@@ -30,16 +30,10 @@ pub enum WeightsRequest {
     InUse(ModelName, Vec<Name>),
     /// Asks what a prune that keeps so many versions may delete. Answered by [`WeightsResponse::Prunable`].
     Prunable(ModelName, NonZeroU32),
-    /// Says that the caller has a version open from an earlier life of the node. Answered by
-    /// [`WeightsResponse::Opened`], without shards.
-    StillOpen(ModelName, VersionName),
     /// Asks these nodes which versions they have had rolled out for at least so long. Answered by [`WeightsResponse::InUse`].
     DeclaredFor(ModelName, Vec<Name>, Duration),
     /// Has the node hash a shard that the caller has pinned, and load again what has rotted. Answered as `Await` is.
     Mend(Blob),
-    /// Names the versions that prunes must spare, until this connection names others or ends. Answered by
-    /// [`WeightsResponse::Claimed`].
-    Claim(BTreeSet<(ModelName, VersionName)>),
 }
 
 /// Some or all shards of a version.
@@ -68,8 +62,6 @@ pub enum WeightsResponse {
     InUse(BTreeSet<VersionName>),
     /// The generation of the model's record, and the versions that may go from it, oldest first.
     Prunable(u64, Vec<VersionName>),
-    /// The claim stands.
-    Claimed,
 }
 
 /// Shards that are pinned until [`super::Request::Release`] or the engine's death.

@@ -2,13 +2,13 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
 use tensorkeel_core::engine::{Hello, Welcome, own_clock_us};
 use tensorkeel_core::{Error, Protocol, Protocols, Result, frame};
-use tensorkeel_memory::Arena;
+use tensorkeel_memory::{Arena, VersionLockFile};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
@@ -25,20 +25,27 @@ pub(super) async fn greet(
     stream: &mut UnixStream,
     welcome: Welcome,
     store: &Arena,
+    locks: &VersionLockFile,
 ) -> Result<(Process, Protocol)> {
-    let admitted = admit(stream).await;
+    let admitted = admit(stream).await.and_then(|(process, protocol)| {
+        let failed = |error| Error::Unavailable(format!("the node cannot open its lock file: {error}"));
+        Ok((process, protocol, locks.for_engine().map_err(failed)?))
+    });
     let (mut reply, clock_us) = (Vec::new(), own_clock_us().saturating_sub_signed(*OFFSET_US));
     frame::encode(
-        &admitted.as_ref().map(|&(_, protocol)| Welcome { protocol, clock_us, ..welcome }),
+        &admitted.as_ref().map(|&(_, protocol, _)| Welcome { protocol, clock_us, ..welcome }),
         &mut reply,
     );
-    let sent = match admitted {
-        Ok(_) => send_with(stream, &reply, &store.descriptors()).await,
+    let sent = match &admitted {
+        Ok((.., locks)) => {
+            let [arena, index] = store.descriptors();
+            send_with(stream, &reply, &[arena, index, locks.as_fd()]).await
+        }
         Err(_) => stream.write_all(&reply).await,
     };
-    let admitted = admitted?;
+    let (process, protocol, _) = admitted?;
     sent.map_err(|error| Error::Unavailable(format!("the engine left: {error}")))?;
-    Ok(admitted)
+    Ok((process, protocol))
 }
 
 /// Says why and hangs up, without waiting for anything.
@@ -79,9 +86,9 @@ async fn read_hello(stream: &mut UnixStream) -> Option<Hello> {
 }
 
 /// Sends `bytes` with `files` attached to the first of them.
-async fn send_with(stream: &mut UnixStream, bytes: &[u8], files: &[BorrowedFd<'_>; 2]) -> io::Result<()> {
+async fn send_with(stream: &mut UnixStream, bytes: &[u8], files: &[BorrowedFd<'_>; 3]) -> io::Result<()> {
     let send = || {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         assert!(control.push(SendAncillaryMessage::ScmRights(files)));
         Ok(sendmsg(&*stream, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL)?)

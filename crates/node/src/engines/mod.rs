@@ -34,6 +34,7 @@ use std::time::Duration;
 
 use tensorkeel_core::Result;
 use tensorkeel_core::engine::{Request, Response, Welcome};
+use tensorkeel_memory::VersionLockFile;
 use tokio::net::UnixStream;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -60,7 +61,8 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 pub struct Engines {
     listener: Listener,
     quota_bytes: Option<u64>,
-    memory: Rc<Memory>,
+    pub(crate) memory: Rc<Memory>,
+    pub(crate) version_locks: Rc<VersionLockFile>,
     pins: Rc<Cell<u64>>,
 }
 
@@ -85,6 +87,7 @@ impl Engines {
             listener: Listener::bind(path, access)?,
             quota_bytes: access.quota_bytes,
             memory,
+            version_locks: Rc::new(VersionLockFile::beside(path)?),
             pins: Rc::default(),
         }))
     }
@@ -124,7 +127,8 @@ impl Engines {
         welcome: Welcome,
         service: Rc<impl Service>,
     ) {
-        let (process, protocol) = match handshake::greet(&mut stream, welcome, self.memory.arena()).await {
+        let greeting = handshake::greet(&mut stream, welcome, self.memory.arena(), &self.version_locks);
+        let (process, protocol) = match greeting.await {
             Ok(admitted) => admitted,
             Err(error) => return tracing::debug!(%error, "refused an engine"),
         };

@@ -30,6 +30,7 @@ use tensorkeel_core::engine::{Opened, Piece, Selection, WeightsRequest, WeightsR
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Located, Manifest, Moment, Shard, ShardName, VersionName};
 use tensorkeel_core::{Error, NodeId, NodeKey, Result};
+use tensorkeel_memory::VersionLockFile;
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
 use tokio::sync::Notify;
@@ -42,14 +43,12 @@ use self::relay::Relay;
 use self::rollout::{Order, Standing};
 use self::spread::{Cargo, Load, Spread};
 use self::upcoming::Upcoming;
-use self::usage::{CarriedOver, Claims};
 use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
-use crate::engines::Engine;
+use crate::engines::{Engine, Engines};
 use crate::peer_calls::Calls;
 use crate::saves::Saves;
-use crate::store::Memory;
 
 /// This node's weights in memory.
 pub(crate) struct Weights {
@@ -70,8 +69,7 @@ pub(crate) struct Weights {
     damaged_chunks: Rc<Cell<u64>>,
     declared: Declared,
     upcoming: Upcoming,
-    claims: Claims,
-    carried_over: CarriedOver,
+    version_locks: Rc<VersionLockFile>,
     orders: Rc<Calls<(Order, Selection, Moment), Standing>>,
     usage: Rc<Calls<usage::Question, BTreeSet<VersionName>>>,
 }
@@ -108,7 +106,7 @@ impl Weights {
         config: &Config,
         clock: Clock,
         Transport { links, streams, .. }: &Transport,
-        memory: Rc<Memory>,
+        engines: &Engines,
         saves: Rc<Saves>,
         directory: Rc<Directory>,
         damaged_chunks: Rc<Cell<u64>>,
@@ -121,7 +119,7 @@ impl Weights {
             tracker: RefCell::new(Tracker::new(links.id())),
             links: links.clone(),
             streams: streams.clone(),
-            holds: Holds::new(cache.clone(), memory),
+            holds: Holds::new(cache.clone(), engines.memory.clone()),
             saves,
             directory,
             clock,
@@ -132,8 +130,7 @@ impl Weights {
             damaged_chunks,
             declared: Declared::new(&config.data_dir),
             upcoming: Upcoming::default(),
-            claims: Claims::default(),
-            carried_over: CarriedOver::new(),
+            version_locks: engines.version_locks.clone(),
             orders: Calls::new(links.clone(), Channel::Rollouts),
             usage: Calls::new(links.clone(), Channel::WeightsInUse),
         });
@@ -189,16 +186,6 @@ impl Weights {
                 let (located, begun) =
                     upcoming::wait_for(self, engine.presence(), &selection, deadline).await?;
                 self.open_located(&selection, located, begun, deadline).await?.pin(engine)?
-            }
-            WeightsRequest::StillOpen(model, version) => {
-                usage::retract(self, [(model.clone(), version.clone())].into());
-                let pin = engine.pin(self.carried_over.add(model, version.clone()), 0)?;
-                WeightsResponse::Opened(Opened { pin, version, stale: false, shards: Vec::new() })
-            }
-            WeightsRequest::Claim(versions) => {
-                self.claims.replace(engine.presence(), versions.clone())?;
-                usage::retract(self, versions);
-                WeightsResponse::Claimed
             }
             WeightsRequest::Describe(model, version) => {
                 let located = self.saves.locate(&model, &version, deadline).await?;

@@ -20,8 +20,9 @@ pub(super) async fn prunable(
     name: &ModelName,
     keep_last: NonZeroU32,
 ) -> Result<WeightsResponse> {
-    let asked = usage::ask_each(weights, || usage::Question::Needed(name.clone()), |_| true);
-    // These may be slow, so the record is read after them.
+    let known = BTreeSet::from_iter(weights.saves.model(name).await?.versions.into_keys());
+    let asked = usage::ask_each(weights, || usage::Question::Needed(name.clone(), known.clone()), |_| true);
+    // These may be slow, so the record is read again after them.
     let (verdicts, answers) = tokio::join!(weights.saves.verdicts(Some(name)), asked);
     let sound = BTreeSet::from_iter(verdicts?.iter().filter(|it| it.1 == Verdict::Sound).map(|it| it.0.id));
     let mut model = weights.saves.model(name).await?;
@@ -31,7 +32,7 @@ pub(super) async fn prunable(
     model.versions.retain(|_, upload| sound.contains(&upload.id));
     let in_use = BTreeSet::from_iter(answers.iter().filter_map(|(_, answer)| answer.as_ref()).flatten());
     let mut versions = model.superseded(keep_last);
-    versions.retain(|version| !in_use.contains(version));
+    versions.retain(|version| known.contains(version) && !in_use.contains(version));
 
     let answered = answers.iter().filter(|it| it.1.is_some()).map(|it| it.0).collect();
     let silent = weights.saves.horizons(name, &answered).await?;

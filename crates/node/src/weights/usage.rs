@@ -1,76 +1,26 @@
 //! Finds out which versions of a model are in use. Copies in memory are recorded nowhere, so their nodes are asked.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::weights::{ModelName, VersionName};
 use tensorkeel_core::{Error, Member, Name, NodeId, NodeKey, Result};
-use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::Weights;
 use super::rollout::ANSWER_TIME;
-use crate::engines::Presence;
-
-/// For each connection.
-const MAX_CLAIMS: usize = 1 << 16;
 
 /// What a node is asked about a model's versions.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     InUse(ModelName),
-    /// The same, and those that engines have claimed.
-    Needed(ModelName),
+    /// The same, and those of these that engines have locked.
+    Needed(ModelName, BTreeSet<VersionName>),
     DeclaredFor(ModelName, Duration),
     /// The same as `Needed`. The callee disclaims the rest of these, which a prune has spared for silent nodes.
     Spared(ModelName, BTreeSet<VersionName>),
-}
-
-/// The versions that engines have open from an earlier life of this node.
-pub(super) struct CarriedOver {
-    versions: RefCell<Vec<Weak<(ModelName, VersionName)>>>,
-    /// By then those engines have reconnected.
-    complete_at: Instant,
-}
-
-impl CarriedOver {
-    pub(super) fn new() -> Self {
-        Self { versions: RefCell::default(), complete_at: Instant::now() + ANSWER_TIME / 2 }
-    }
-
-    /// The version is in use until the result is dropped.
-    pub(super) fn add(&self, model: ModelName, version: VersionName) -> Rc<(ModelName, VersionName)> {
-        let (guard, mut versions) = (Rc::new((model, version)), self.versions.borrow_mut());
-        versions.retain(|other| other.strong_count() > 0);
-        versions.push(Rc::downgrade(&guard));
-        guard
-    }
-}
-
-/// The versions that engines serve from copies of their own, as each connection has last named them.
-#[derive(Default)]
-pub(super) struct Claims(RefCell<Vec<(Presence, Claimed)>>);
-
-type Claimed = BTreeSet<(ModelName, VersionName)>;
-
-impl Claims {
-    pub(super) fn replace(&self, engine: Presence, versions: Claimed) -> Result<()> {
-        if versions.len() > MAX_CLAIMS {
-            return Err(Error::Full(format!("an engine may claim {MAX_CLAIMS} versions")));
-        }
-        let mut all = self.0.borrow_mut();
-        all.retain(|(other, _)| *other != engine && !other.has_left());
-        all.push((engine, versions));
-        Ok(())
-    }
-
-    fn all(&self) -> Claimed {
-        self.0.borrow().iter().filter(|(engine, _)| !engine.has_left()).flat_map(|it| it.1.clone()).collect()
-    }
 }
 
 /// What those of `nodes` use that answer.
@@ -116,9 +66,9 @@ async fn ask(weights: &Weights, question: Question, node: NodeId) -> Option<BTre
 pub(super) async fn answer(weights: &Weights, question: Question) -> BTreeSet<VersionName> {
     match question {
         Question::InUse(model) => here(weights, &model).await,
-        Question::Needed(model) => needed(weights, &model).await,
+        Question::Needed(model, versions) => needed(weights, &model, &versions).await,
         Question::Spared(model, spared) => {
-            let needed = needed(weights, &model).await;
+            let needed = needed(weights, &model, &spared).await;
             if let Err(error) = weights.saves.disclaim(&model, &spared - &needed).await {
                 tracing::debug!(%model, %error, "cannot disclaim versions");
             }
@@ -131,21 +81,15 @@ pub(super) async fn answer(weights: &Weights, question: Question) -> BTreeSet<Ve
     }
 }
 
-/// An engine has named `versions`, which it may have from an earlier life of this node. It does not wait for etcd.
-pub(super) fn retract(weights: &Weights, versions: Claimed) {
-    let saves = weights.saves.clone();
-    spawn_local(async move {
-        for (model, version) in versions {
-            while saves.retract(&model, &version).await.is_err() {
-                sleep(ANSWER_TIME).await;
-            }
-        }
-    });
-}
-
-async fn needed(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
+async fn needed(
+    weights: &Weights,
+    model: &ModelName,
+    among: &BTreeSet<VersionName>,
+) -> BTreeSet<VersionName> {
     let mut versions = here(weights, model).await;
-    versions.extend(weights.claims.all().into_iter().filter(|it| it.0 == *model).map(|it| it.1));
+    let may_be_locked =
+        |version: &&VersionName| weights.version_locks.is_locked(model, version).unwrap_or(true);
+    versions.extend(among.iter().filter(may_be_locked).cloned());
     versions
 }
 
@@ -153,12 +97,8 @@ async fn needed(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
 async fn here(weights: &Weights, model: &ModelName) -> BTreeSet<VersionName> {
     // A disk that hangs holds up the declarations, and must not hide what engines use.
     let declared = timeout(ANSWER_TIME / 2, weights.declared.keys()).await.unwrap_or_default();
-    sleep_until(weights.carried_over.complete_at).await;
     let mut names =
         Vec::from_iter(weights.spreads().iter().flat_map(|it| it.wanted_by_version().into_keys()));
     names.extend(declared);
-    names.extend(
-        weights.carried_over.versions.borrow().iter().filter_map(|it| it.upgrade().as_deref().cloned()),
-    );
     names.into_iter().filter(|(name, _)| name == model).map(|(_, version)| version).collect()
 }

@@ -94,7 +94,7 @@ pub(crate) fn greet(path: &Path, greeting: &[u8]) -> (UnixStream, Result<Welcome
     let mut socket = UnixStream::connect(path).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     socket.write_all(greeting).unwrap();
-    let (mut reply, mut space) = ([0; 1024], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let (mut reply, mut space) = ([0; 1024], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))]);
     let mut control = RecvAncillaryBuffer::new(&mut space);
     recvmsg(&socket, &mut [IoSliceMut::new(&mut reply)], &mut control, RecvFlags::CMSG_CLOEXEC).unwrap();
     let files = match control.drain().next() {
