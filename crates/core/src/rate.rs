@@ -6,7 +6,7 @@ use crate::{Error, Result};
 
 /// The bytes a second in `12.5GB`, `12.5GB/s`, `100Gbit`, `100Gbps` or `100Gb/s`.
 ///
-/// A bare `100Gb` or `100gb` is refused, since people mean either by it, and a wrong guess is off by eight.
+/// A bare `100G`, `100Gb` or `100gb` is refused, since people mean either by it, and a wrong guess is off by eight.
 pub fn parse_rate(text: &str) -> Result<u64> {
     let text = text.trim();
     let amount = text.strip_suffix("/s").or(text.strip_suffix("ps")).unwrap_or(text);
@@ -15,7 +15,8 @@ pub fn parse_rate(text: &str) -> Result<u64> {
     let is_cased = amount != lower;
     let bytes = match lower.strip_suffix("bit").or(lower.strip_suffix("bits")) {
         Some(bits) => number(bits).map(|bits| bits / 8),
-        None if !amount.ends_with('b') => number(amount),
+        None if amount.ends_with(|last: char| last == 'B' || last.is_ascii_digit()) => number(amount),
+        None if !amount.ends_with('b') => None,
         None if text.ends_with("bps") || is_cased && amount != text => number(amount).map(|bits| bits / 8),
         None => None,
     };
@@ -44,7 +45,10 @@ mod tests {
         ] {
             assert_eq!(parse_rate(text), Ok(12_500_000_000), "{text}");
         }
-        for text in ["100Gb", "100gb", "100gb/s", "100GbE", "bit", "", "-1GB"] {
+        for text in [
+            "100G", "100g", "100 G/s", "100Gi", "400M", "100Gb", "100gb", "100gb/s", "100GbE", "bit", "",
+            "-1GB",
+        ] {
             assert!(parse_rate(text).is_err(), "{text}");
         }
     }
