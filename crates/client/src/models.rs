@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tensorkeel_core::Result;
 use tensorkeel_core::engine::{ModelsRequest, Request, Response};
-use tensorkeel_core::weights::{Located, Model, ModelName, Upload, VersionName};
+use tensorkeel_core::weights::{Located, Model, ModelName, Reference, Upload, VersionName};
 
 use crate::Client;
 use crate::connection::{Effect, answered};
@@ -29,9 +29,11 @@ impl Client {
     }
 
     /// Points `alias` at a saved version in one step, or removes it if `version` is `None`.
+    ///
+    /// `version` may be a [`Reference`].
     pub async fn alias(&self, model: &str, alias: &str, version: Option<&str>) -> Result<()> {
         let (model, alias): (ModelName, VersionName) = (model.parse()?, alias.parse()?);
-        let target: Option<VersionName> = version.map(str::parse).transpose()?;
+        let target: Option<Reference> = version.map(str::parse).transpose()?;
         self.edit(|generation| ModelsRequest::Alias {
             model: model.clone(),
             alias: alias.clone(),

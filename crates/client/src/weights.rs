@@ -11,7 +11,7 @@ use tensorkeel_core::engine::{
     Opened, Piece, Request, Response, Rollout, Selection, WeightsRequest, WeightsResponse,
 };
 use tensorkeel_core::weights::{
-    Blob, CHUNK_BYTES, ChunkHashes, Hash, Manifest, ModelName, ShardName, VersionName,
+    Blob, CHUNK_BYTES, ChunkHashes, Hash, Manifest, ModelName, Reference, ShardName, VersionName,
 };
 use tensorkeel_core::{Error, Name, Result};
 use tensorkeel_memory::{Joined, PrivateExtent, VersionLock};
@@ -64,9 +64,10 @@ pub struct PrivateShard {
 }
 
 impl Client {
-    /// Brings a whole version into this node's memory. `version` may be an alias.
+    /// Brings a whole version into this node's memory. `version` may be an alias, or a [`Reference`].
     ///
     /// It is an [`Error::Miss`] if there is no such version, and [`Error::Full`] if it does not fit.
+    /// It is an [`Error::Conflict`] if the version has another digest than the reference.
     pub async fn weights(&self, model: &str, version: &str) -> Result<Weights> {
         let deadline = self.deadline();
         let weights = self.open_weights(model, version, None).await?;
@@ -333,5 +334,6 @@ fn mismatch(shard: &str) -> Error {
 
 fn select(model: &str, version: &str, shards: Option<&[&str]>) -> Result<Selection> {
     let shards = shards.map(|names| names.iter().copied().map(ShardName::new).collect()).transpose()?;
-    Ok(Selection { model: ModelName::new(model)?, version: VersionName::new(version)?, shards })
+    let Reference { version, digest } = version.parse()?;
+    Ok(Selection { model: ModelName::new(model)?, version, digest, shards })
 }

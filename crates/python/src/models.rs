@@ -133,8 +133,7 @@ fn source_of(object: &Bound<'_, PyAny>, given: Vec<GivenTensor<'_>>) -> PyResult
 fn describe<const N: usize>(upload: &Upload, more: [(&str, Value); N]) -> Value {
     let Upload { model, version, shards, bytes, .. } = upload;
     let digest = upload.manifest.hash.to_string();
-    let mut report =
-        json!({"model": model, "version": version, "digest": digest, "shards": shards, "bytes": bytes});
+    let mut report = json!({"model": model, "version": version, "digest": digest, "reference": upload.reference().to_string(), "shards": shards, "bytes": bytes});
     more.into_iter().for_each(|(key, value)| report[key] = value);
     report
 }

@@ -99,7 +99,8 @@ def open_tensors(
     """Only these ``shards`` of what `open_weights` gave, since a folder may also hold earlier saves."""
     check_shards(weights, shards)
     model = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())["model"]
-    return _not_served(client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S))
+    reference = f"{weights.version}:{weights.digest}"
+    return _not_served(client.weights(model, reference, shards=shards, timeout=SHARD_TIMEOUT_S))
 
 
 @contextmanager

@@ -19,7 +19,7 @@ use std::io;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step, Writer, socket_beside};
-use tensorkeel_core::weights::{Blob, BlobHasher, ChunkHashes, Manifest, Shard, Upload};
+use tensorkeel_core::weights::{Blob, BlobHasher, ChunkHashes, Manifest, Reference, Shard, Upload};
 use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -46,7 +46,7 @@ pub struct PublishOptions {
 /// A version that is saved.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Published {
-    /// Its record.
+    /// Its record. Pass [`Upload::reference`] on to whoever loads it.
     pub upload: Upload,
     /// How many bytes of its shards, or of their patches, had to be sent. The holders already had the rest.
     pub sent_bytes: u64,
@@ -125,7 +125,7 @@ impl Client {
         let manifest_of =
             |shards: Vec<Shard>| (!is_joint || !shards.is_empty()).then(|| Manifest::new(shards)).transpose();
         let (model, version) = (model.parse()?, version.parse()?);
-        let base = base.as_deref().map(str::parse).transpose()?;
+        let base = base.as_deref().map(str::parse).transpose()?.map(|it: Reference| it.version);
         let deadline = self.deadline();
         let entries = deadline.bound("listing the source", source.list(deadline.timeout)).await??;
         // Names and counts are checked before the long part.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::weights::{ModelName, VersionName};
+use crate::weights::{ModelName, Reference, VersionName};
 
 /// What an operator can ask of the catalog.
 ///
@@ -28,7 +28,7 @@ pub enum ModelsRequest {
         /// The alias.
         alias: VersionName,
         /// Its new target.
-        target: Option<VersionName>,
+        target: Option<Reference>,
         /// Of the model's record.
         generation: Option<u64>,
     },

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
-use crate::weights::{Blob, ModelName, Shard, ShardName, VersionName};
+use crate::weights::{Blob, Hash, ModelName, Shard, ShardName, VersionName};
 use crate::{Error, Name};
 
 /// A request about weights in memory.
@@ -43,6 +43,8 @@ pub struct Selection {
     pub model: ModelName,
     /// A version or an alias.
     pub version: VersionName,
+    /// The hash of the manifest that it must name.
+    pub digest: Option<Hash>,
     /// `None` for all.
     pub shards: Option<Vec<ShardName>>,
 }
@@ -82,6 +84,8 @@ pub struct Opened {
 pub struct Rollout {
     /// The version's own name, even if an alias was asked for.
     pub version: VersionName,
+    /// The hash of its manifest, unless it has been deleted.
+    pub digest: Option<Hash>,
     /// etcd did not answer, so the version may have been deleted, and an alias may have moved on.
     pub stale: bool,
     /// One for each node that was named, in that order.

@@ -10,6 +10,7 @@ mod name;
 pub mod patch;
 pub mod publish;
 mod record;
+mod reference;
 
 pub use blob::{Blob, BlobHasher, CHUNK_BYTES, ChunkHashes, Hash, MAX_BLOB_BYTES};
 pub use delta::{Delta, DeltaStep};
@@ -18,3 +19,4 @@ pub use name::{ModelName, ShardName, VersionName};
 pub use record::{
     Located, Model, Moment, PlacementGroup, PlacementGroupId, Retirement, Upload, UploadId, UploadState,
 };
+pub use reference::Reference;

@@ -70,7 +70,12 @@ impl Models {
             ModelsRequest::Alias { model, alias, target, generation } => {
                 // Fails while nothing is written yet, so that an outage is reported as retryable.
                 let before = within(deadline, self.read(&model)).await??;
-                (model, before, generation, Edit::Alias { alias, target })
+                if let Some(target) = &target
+                    && let Some(upload) = before.resolve(&target.version)
+                {
+                    upload.check_digest(target.digest)?;
+                }
+                (model, before, generation, Edit::Alias { alias, target: target.map(|it| it.version) })
             }
             ModelsRequest::Delete { model, version, generation } => {
                 let before = within(deadline, self.read(&model)).await??;

@@ -228,6 +228,7 @@ impl Weights {
         begun: Vec<Load>,
         deadline: Instant,
     ) -> Result<Opening> {
+        located.upload.check_digest(selection.digest)?;
         let (manifest, manifest_load) = self.manifest(&located, deadline).await?;
         let wanted = select(&manifest, selection.shards.as_deref())?;
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();

@@ -40,6 +40,9 @@ pub(super) async fn give(
     let (mut stale, mut at) = (false, Moment::default());
     match weights.saves.locate(&selection.model, &selection.version, deadline).await {
         Ok(located) => {
+            located.upload.check_digest(selection.digest)?;
+            // Each node looks the name up again, and so does each of its later lives.
+            selection.digest = Some(located.upload.manifest.hash);
             (selection.version, stale, at) = (located.upload.version, located.stale, located.read_at)
         }
         // A version that has been deleted may still be declared.
@@ -66,7 +69,8 @@ pub(super) async fn give(
         (_, ticket) => Ok(call(node, Order::Withdraw(Some(ticket))).await?.0),
     };
     let outcomes = join_all(ids.into_iter().map(ask)).await;
-    Ok(Rollout { version: selection.version, stale, replicas: nodes.into_iter().zip(outcomes).collect() })
+    let Selection { version, digest, .. } = selection;
+    Ok(Rollout { version, digest, stale, replicas: nodes.into_iter().zip(outcomes).collect() })
 }
 
 /// Carries out an order on this node. Its version was saved `at` some moment during the operator's call.

@@ -39,6 +39,7 @@ struct Report {
     model: String,
     version: String,
     digest: String,
+    reference: String,
     shards: u32,
     bytes: u64,
     sent_bytes: u64,
@@ -64,12 +65,13 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     bar.finish_and_clear();
     let Published { upload, sent_bytes } = outcome?;
     if let Some(alias) = &args.alias {
-        client.alias(&model, alias.as_str(), Some(&version)).await?;
+        client.alias(&model, alias.as_str(), Some(&upload.reference().to_string())).await?;
     }
     output.print(&Report {
         model,
         version,
         digest: upload.manifest.hash.to_string(),
+        reference: upload.reference().to_string(),
         shards: upload.shards,
         bytes: upload.bytes,
         sent_bytes,
@@ -80,9 +82,13 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { model, version, shards, seconds, .. } = self;
+        let Self { model, version, reference, shards, seconds, .. } = self;
         let shards = counted(*shards, "shard");
         let [bytes, sent] = [self.bytes, self.sent_bytes].map(ByteSize);
-        write!(f, "saved {model}@{version} on two hosts: {shards}, {bytes}, {sent} sent, in {seconds:.1} s")
+        writeln!(
+            f,
+            "saved {model}@{version} on two hosts: {shards}, {bytes}, {sent} sent, in {seconds:.1} s"
+        )?;
+        write!(f, "load exactly these contents as {model}@{reference}")
     }
 }

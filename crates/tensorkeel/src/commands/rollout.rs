@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tensorkeel_client::{Client, Error, LoadProgress, Name, Rollout};
+use tensorkeel_core::weights::Reference;
 
 use crate::output::{Output, counted, table};
 use crate::target::NodeTarget;
@@ -42,7 +43,7 @@ impl Mark {
 pub(crate) struct Args {
     /// The model, perhaps with a version: org/smol@2
     model: String,
-    /// A version, or an alias, which is looked up once [default: latest]
+    /// A version, VERSION:DIGEST, or an alias, which is looked up once [default: latest]
     #[arg(id = "model_version", value_name = "VERSION")]
     version: Option<String>,
     /// The nodes, separated by commas [default: all that are not draining]
@@ -89,7 +90,7 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };
     let started = Instant::now();
-    let Rollout { version, stale, mut replicas } = match args.withdraw {
+    let Rollout { version, stale, mut replicas, .. } = match args.withdraw {
         true => client.withdraw(&args.model, args.version(), &nodes).await?,
         false => declare(&args, &client, &nodes, output).await?,
     };
@@ -160,7 +161,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
             }
             Err(error) => bail!(error),
         };
-        version = rollout.version.to_string();
+        version = Reference { version: rollout.version.clone(), digest: rollout.digest }.to_string();
         stale |= rollout.stale;
         let progress = || rollout.replicas.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
         let loaded_bytes = progress().map(|progress| progress.loaded_bytes).sum();
