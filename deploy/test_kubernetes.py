@@ -1,5 +1,6 @@
 """The chart and its commands against a real API server on loopback. No container runs."""
 
+import base64
 import json
 import os
 import socket
@@ -67,6 +68,11 @@ class Kubernetes:
         (folder / "ca.crt").write_text(self.authority.read_text())
         return [f"--server={self.url}", f"--account={folder}"]
 
+    def helm(self, *command: str) -> None:
+        access = [f"--kube-apiserver={self.url}", f"--kube-ca-file={self.authority}", "--kube-token=admin"]
+        release = ["tk", CHART, "--namespace=tk", f"--set={VALUES}"]
+        run("helm", *command, *release, "--kubeconfig=/dev/null", *access)
+
     def pod(self, workload: str) -> Any:
         return self.call(f"{APPS}/{workload}")["spec"]["template"]["spec"]
 
@@ -112,9 +118,7 @@ def kubernetes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Kubernetes]
         until(lambda: api.call("/api/v1/namespaces/default/services/kubernetes"))
         api.define("PodMonitor")
         api.define("PrometheusRule")
-        access = [f"--kube-apiserver={api.url}", f"--kube-ca-file={api.authority}", "--kube-token=admin"]
-        install = ["install", "tk", CHART, "--namespace=tk", "--create-namespace", f"--set={VALUES}"]
-        run("helm", *install, "--kubeconfig=/dev/null", *access)
+        api.helm("install", "--create-namespace")
         yield api
 
 
@@ -139,6 +143,24 @@ def test_a_node_takes_the_charts_settings_and_the_alerts_are_loaded(
     assert 'cache_dirs = ["/cache/0","/cache/1"]' in settings
     rules = kubernetes.call("/apis/monitoring.coreos.com/v1/namespaces/tk/prometheusrules/tensorkeel")
     assert "TensorkeelNodeDown" in [rule["alert"] for rule in rules["spec"]["groups"][0]["rules"]]
+
+
+def test_the_chart_makes_a_key_for_the_drives_and_upgrades_keep_it(kubernetes: Kubernetes) -> None:
+    def key() -> bytes:
+        secret = kubernetes.call("/api/v1/namespaces/tk/secrets/tensorkeel-cache-key")
+        return bytes.fromhex(base64.b64decode(secret["data"]["key"]).decode())
+
+    first = key()
+    for _ in range(2):
+        kubernetes.helm("upgrade")
+
+    assert len(first) == 32 and key() == first
+    settings = kubernetes.call("/api/v1/namespaces/tk/configmaps/settings")["data"]["node.toml"]
+    pod = kubernetes.call(f"{APPS}/daemonsets/tensorkeel")["spec"]["template"]["spec"]
+    (mount,) = (it for it in pod["containers"][0]["volumeMounts"] if it["name"] == "cache-key")
+    (volume,) = (it for it in pod["volumes"] if it["name"] == "cache-key")
+    assert f'cache_key_file = "{mount["mountPath"]}/key"' in settings
+    assert volume["secret"] == {"secretName": "tensorkeel-cache-key", "defaultMode": 0o400}
 
 
 def test_an_upgrade_waits_for_a_new_pod_and_finds_no_old_one_unready_for_its_neighbours(

@@ -11,7 +11,15 @@ priority: 1000000
 
 # Secrets with the directories of `tensorkeel certs`.
 # The picker's is from an authority of its own, so that a gateway's certificate does not open etcd.
-secrets: {node: tensorkeel-node, operator: tensorkeel-operator, etcd: tensorkeel-etcd, picker: tensorkeel-picker}
+secrets:
+  node: tensorkeel-node
+  operator: tensorkeel-operator
+  etcd: tensorkeel-etcd
+  picker: tensorkeel-picker
+  # Its entry `key` encrypts the cache on disk. Without a name, that stays in clear.
+  cacheKey: tensorkeel-cache-key
+# Makes that secret if it is missing. With `helm template`, which cannot tell, turn this off and make it yourself.
+makeCacheKey: true
 
 node:
   # Any of docs/configuration.md, except ports and paths.

@@ -3,6 +3,21 @@
 {{- $_ := required "node.cacheDirs needs node.settings.cache_disk, such as 14TB" $.Values.node.settings.cache_disk }}
 {{- $_ := set $settings "cache_dirs" (append ($settings.cache_dirs | default list) (printf "/cache/%d" $index)) }}
 {{- end }}
+{{- $hasKey := and .Values.node.settings.cache_disk .Values.secrets.cacheKey (not .Values.node.settings.cache_key_file) }}
+{{- if $hasKey }}
+{{- $_ := set $settings "cache_key_file" "/etc/tensorkeel-cache-key/key" }}
+{{- if and .Values.makeCacheKey (not (lookup "v1" "Secret" .Release.Namespace .Values.secrets.cacheKey)) }}
+# With another key no node would start. So it is made once, and neither an upgrade nor an uninstall touches it.
+apiVersion: v1
+kind: Secret
+metadata:
+  name: {{ .Values.secrets.cacheKey }}
+  annotations: {helm.sh/resource-policy: keep}
+immutable: true
+data: {key: {{ randBytes 32 | sha256sum | b64enc }}}
+---
+{{- end }}
+{{- end }}
 {{- $settings = merge $settings .Values.node.settings }}
 apiVersion: v1
 kind: ConfigMap
@@ -78,6 +93,9 @@ spec:
             - {name: rack, mountPath: /rack, readOnly: true}
             - {name: settings, mountPath: /etc/tensorkeel, readOnly: true}
             - {name: certs, mountPath: /etc/tensorkeel-certs, readOnly: true}
+            {{- if $hasKey }}
+            - {name: cache-key, mountPath: /etc/tensorkeel-cache-key, readOnly: true}
+            {{- end }}
             - {name: data, mountPath: /var/lib/tensorkeel}
             - {name: sockets, mountPath: /run/tensorkeel}
             {{- range $index, $_ := .Values.node.cacheDirs }}
@@ -88,6 +106,9 @@ spec:
         - {name: settings, configMap: {name: settings}}
         # 256 is 0400. The node refuses a key that anybody can read.
         - {name: certs, secret: {secretName: {{ .Values.secrets.node }}, defaultMode: 256}}
+        {{- if $hasKey }}
+        - {name: cache-key, secret: {secretName: {{ .Values.secrets.cacheKey }}, defaultMode: 256}}
+        {{- end }}
         - {name: data, hostPath: {path: /var/lib/tensorkeel, type: DirectoryOrCreate}}
         - {name: sockets, hostPath: {path: /run/tensorkeel, type: DirectoryOrCreate}}
         {{- range $index, $path := .Values.node.cacheDirs }}
