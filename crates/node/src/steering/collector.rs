@@ -295,7 +295,9 @@ impl Collector {
                 }
                 Step::AskDrivesForOwn if self.has_first_on_drives(look.own()).await => look.found_on_drives(),
                 Step::AskDrivesForOwn => {
-                    look.own_answered(disks.may_have_any_of(look.own(), look.excused_for_own()).await)
+                    let may_have_any = disks.may_have_any_of(look.own(), look.excused_for_own()).await
+                        || look.waits_for_expired && disks.may_be_on_departed(look.own()).await;
+                    look.own_answered(may_have_any)
                 }
                 Step::AskDrivesForInherited(within) => {
                     look.inherited_answered(self.may_have_inherited(&look, within).await)
@@ -320,6 +322,9 @@ impl Collector {
         let (disks, inherited) = (self.store.disks(), look.inherited());
         disks.may_have_any_unless_used(inherited, within, &look.excused).await
             || !look.excused.is_empty() && disks.may_have_any_of(&disks.lacking(inherited).await, &[]).await
+            || look.waits_for_expired
+                && disks.may_be_on_departed(inherited).await
+                && !disks.lacking(inherited).await.is_empty()
     }
 
     /// Drives evict from the tail.

@@ -17,7 +17,7 @@ use super::{MIN_SLACK, MISSED_FOR, slack};
 use crate::Time;
 use crate::chains::first_own;
 use crate::directory::Topology;
-use crate::state::{Session, ShardState, ShardTime, prefix};
+use crate::state::{MAX_ENTRIES, Session, ShardState, ShardTime, prefix};
 
 /// The age of a record's first look without a hint, unless `forget_lost_after` is shorter.
 const FIRST_LOOK: Duration = Duration::from_secs(600);
@@ -78,6 +78,8 @@ pub(super) struct Watch {
     pub(super) bare_since: Option<Time>,
     /// Eviction is known to have taken some of it. A crash empties records too, and says nothing of what is scarce.
     pub(super) was_evicted: bool,
+    /// The drives are known to have evicted some of it.
+    pub(super) has_left_drives: bool,
     /// The record's incarnation and last use, for which all that holds.
     of: Option<(Stamp, ShardTime)>,
     /// Its place in the queue, unless it is being looked at.
@@ -219,6 +221,7 @@ impl Collector {
         let is_watched = || self.watches.get(id).is_some_and(|it| it.suspect_from.is_some());
         if is_hinted {
             self.suspect_evicted(now, id);
+            self.watches.entry(id.clone()).and_modify(|it| it.has_left_drives = true);
         } else if has_lost_holder || is_orphan_due || has_doubled && !is_watched() {
             self.suspect(now, id);
         }
@@ -249,7 +252,8 @@ impl Collector {
         let of = Some((record.incarnation, record.used));
         if watch.of != of {
             let suspect_from = watch.suspect_from.map(|it| it.min(now));
-            watch = Watch { of, suspect_from, was_evicted: watch.was_evicted, ..Watch::default() };
+            let Watch { was_evicted, has_left_drives, .. } = watch;
+            watch = Watch { of, suspect_from, was_evicted, has_left_drives, ..Watch::default() };
         }
         let idle = time.since(record.used);
         let is_orphan = topology.is_proved_dead(record.home);
@@ -269,7 +273,9 @@ impl Collector {
         let is_older = |since: &Stamp| *since < record.incarnation;
         let excused = self.outages.iter().filter(|(_, (_, since))| is_older(since)).map(|(node, _)| *node);
         let (excused, progress) = (excused.collect(), Progress::default());
-        let look = Look { id, record, excused, watch, began: now, idle, own, min_idle, progress };
+        let waits_for_expired = !watch.has_left_drives && state.room() > MAX_ENTRIES / 2;
+        let look =
+            Look { id, record, excused, waits_for_expired, watch, began: now, idle, own, min_idle, progress };
         if look.own.is_none() && !(look.has_outlived() && look.watch.lasts_until <= now) {
             self.requeue(now, look);
             return None;
@@ -283,6 +289,7 @@ impl Collector {
         let watch = self.watches.remove(&look.id).unwrap_or_default();
         if watch.is_suspected_again {
             (look.watch.suspect_from, look.watch.was_evicted) = (Some(now), watch.was_evicted);
+            look.watch.has_left_drives = watch.has_left_drives;
         } else {
             look.watch.suspect_from = look.watch.suspect_from.filter(|_| !is_freed);
         }

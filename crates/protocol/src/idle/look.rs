@@ -24,6 +24,8 @@ pub struct Look {
     pub record: Arc<Session>,
     /// The members that have been silent since before the record was made. They may still have what it inherited.
     pub excused: Vec<NodeId>,
+    /// Hosts that have expired may have all of its chunks: no drive has said that it evicted any, and its shard has room.
+    pub waits_for_expired: bool,
     pub(super) watch: Watch,
     pub(super) began: Time,
     /// The record's age then.
@@ -257,7 +259,7 @@ impl Look {
 
     fn acquit(&mut self) -> Step {
         (self.watch.suspect_from, self.watch.bare_since, self.watch.doubted_since) = (None, None, None);
-        self.watch.was_evicted = false;
+        (self.watch.was_evicted, self.watch.has_left_drives) = (false, false);
         Step::Keep
     }
 

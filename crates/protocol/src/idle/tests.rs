@@ -153,6 +153,31 @@ fn a_snapshot_stays_although_snapshots_crowd_its_shard_and_eviction_has_ended_a_
 }
 
 #[test]
+fn a_record_waits_for_expired_hosts_until_the_drives_evict_it_or_its_shard_is_half_full() {
+    let waits = |disturb: fn(&mut World, &SessionId)| {
+        let mut world = World::new();
+        let id = world.create(None);
+        disturb(&mut world, &id);
+        for _ in 0..HOUR {
+            world.tick();
+            if let Some((look, ..)) = world.shards[shard_of(&id)].looks.iter().find(|it| it.0.id == id) {
+                return look.waits_for_expired;
+            }
+        }
+        panic!("it is never looked at");
+    };
+
+    assert!(waits(|_, _| ()));
+    assert!(!waits(World::evict_own));
+    assert!(!waits(|world, id| {
+        let crowd = std::iter::repeat_with(|| world.name()).find(|it| shard_of(it) == shard_of(id)).unwrap();
+        let chunk = ChunkRef::bare(ChunkId(Digest::from(0)), 1, 1);
+        world.memory.insert(chunk.id);
+        world.commit(&crowd, SessionOp::Create(vec![chunk; MAX_ENTRIES / 2]));
+    }));
+}
+
+#[test]
 fn a_recovered_list_goes_after_its_time_however_much_it_is_used() {
     let mut world = World::new();
     let lost = world.create(None);

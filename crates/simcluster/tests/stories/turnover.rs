@@ -258,22 +258,31 @@ fn an_erasure_names_an_expired_host_until_that_returns_or_is_forgotten() {
     });
 }
 
-/// Two holders of the session "agent" fall silent in turn, so that no shard is down, and expire.
-async fn expire_more_holders_than_parity() -> Result<(Sim, [usize; 2], usize)> {
-    let sim = start(Shape::with_drives(7).arg("--repair-after=60s").arg("--forget-lost-after=5s")).await;
+async fn expire_more_holders_than_parity() -> Result<(Sim, Vec<usize>, usize)> {
+    expire_holders(Shape::with_drives(7), 2, 4).await
+}
+
+/// The last holder outlives the replacement of the first, since a group without any running holder stays as it is.
+async fn expire_all_holders() -> Result<(Sim, Vec<usize>, usize)> {
+    expire_holders(Shape::with_drives(9).arg("--cache-stripe=3+1"), usize::MAX, 8).await
+}
+
+/// The home of the session "agent" and its holders, up to `most` in all, fall silent in turn, so that no shard is down, and expire.
+async fn expire_holders(shape: Shape, most: usize, apart_s: u64) -> Result<(Sim, Vec<usize>, usize)> {
+    let sim = start(shape.arg("--repair-after=60s").arg("--forget-lost-after=5s")).await;
     sim.cache(0).open("agent").await?.append(blocks(0..8)).await?;
     sim.rest(5).await;
     let mut away = vec![0];
-    for host in 1..7 {
+    for host in 1..sim.running().len() {
         away.extend((sim.client(host).status().await?.disk.fragments > 0).then_some(host));
     }
-    let away = [away[0], away[1]];
-    for host in away {
+    away.truncate(most);
+    for &host in &away {
         sim.lose_power(host);
-        sim.rest(4).await;
+        sim.rest(apart_s).await;
     }
     let other = sim.running()[0];
-    for host in away {
+    for &host in &away {
         until_expired(&sim, host).await?;
     }
     sim.rest(300).await;
@@ -298,6 +307,36 @@ fn a_session_outlasts_the_expiry_of_more_holders_than_there_is_parity() {
 fn a_session_that_needs_expired_holders_is_freed_once_those_are_forgotten() {
     story(async || {
         let (sim, away, other) = expire_more_holders_than_parity().await?;
+        assert_eq!(sim.cache(other).sessions().await?.len(), 1);
+
+        for host in away {
+            assert!(sim.catalog().forget_absent(&Name::new(&sim.name(host))?).await?);
+        }
+        sim.rest(600).await;
+
+        assert!(sim.cache(other).sessions().await?.is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_session_outlasts_the_expiry_of_all_its_holders() {
+    story(async || {
+        let (sim, away, other) = expire_all_holders().await?;
+
+        away.iter().for_each(|&host| sim.restart(host));
+        sim.ready().await?;
+        sim.rest(300).await;
+
+        assert_eq!(sim.cache(other).read("agent").await?.len(), 8);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_session_whose_holders_have_all_expired_is_freed_once_those_are_forgotten() {
+    story(async || {
+        let (sim, away, other) = expire_all_holders().await?;
         assert_eq!(sim.cache(other).sessions().await?.len(), 1);
 
         for host in away {

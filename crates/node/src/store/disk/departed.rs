@@ -1,7 +1,7 @@
 //! Hosts that have expired. No group names them any more, but they may come back with their drives.
 //!
 //! So a chunk of which some fragments are left is not lost while enough of them could bring the rest.
-//! That ends when they are forgotten, or when those fragments are evicted.
+//! That ends when they are forgotten, or when those fragments are evicted. Of a chunk without any, they may have all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -47,7 +47,17 @@ impl Departed {
         let lacking = found.iter().flat_map(|Locations(places)| {
             places.iter().map(|(_, fragment)| fragment.needed().saturating_sub(places.len()))
         });
-        let Some(lacking) = lacking.min() else { return false };
+        self.may_bring(chunks, lacking.min()).await
+    }
+
+    /// Whether they may have enough fragments of any of `chunks` by themselves.
+    pub(super) async fn may_restore(&self, chunks: &[ChunkRef]) -> bool {
+        let stripes = BTreeSet::from_iter(chunks.iter().filter_map(|it| it.stripe));
+        self.may_bring(chunks, stripes.into_iter().map(|it| self.groups.of(it).data.into()).min()).await
+    }
+
+    async fn may_bring(&self, chunks: &[ChunkRef], lacking: Option<usize>) -> bool {
+        let Some(lacking) = lacking else { return false };
         let epoch = chunks.iter().filter_map(|it| it.stripe).map(|it| self.groups.epoch(it)).max();
         self.count(epoch.unwrap_or(0)).await.is_none_or(|count| count >= lacking.max(1))
     }

@@ -414,6 +414,11 @@ impl Disks {
         !found.is_surely_lost || self.departed.may_complete(chunks, &found.locations).await
     }
 
+    /// Whether so many hosts have expired that they may restore one of `chunks` without any member.
+    pub(crate) async fn may_be_on_departed(&self, chunks: &[ChunkRef]) -> bool {
+        self.departed.may_restore(chunks).await
+    }
+
     /// The slots of the records of which this node's drives have evicted something since the last call.
     pub(crate) fn take_evicted(&self) -> BTreeSet<Slot> {
         self.holder.change(Inventory::take_evicted)
