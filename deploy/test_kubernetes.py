@@ -154,7 +154,8 @@ def test_the_chart_makes_a_key_for_the_drives_and_upgrades_keep_it(kubernetes: K
     for _ in range(2):
         kubernetes.helm("upgrade")
 
-    assert len(first) == 32 and key() == first
+    assert len(first) == 32
+    assert key() == first
     settings = kubernetes.call("/api/v1/namespaces/tk/configmaps/settings")["data"]["node.toml"]
     pod = kubernetes.call(f"{APPS}/daemonsets/tensorkeel")["spec"]["template"]["spec"]
     (mount,) = (it for it in pod["containers"][0]["volumeMounts"] if it["name"] == "cache-key")

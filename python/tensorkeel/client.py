@@ -64,7 +64,7 @@ class Client(ClientHandle):
         not fit. With ``wait=False`` it returns at once, and each shard can be used as soon as it has arrived;
         ``timeout`` then applies to each wait. What has arrived is kept, so a repeated call resumes.
 
-        ``version`` may also be the ``reference`` that `publish` returned. Other contents then raise `Conflict`.
+        ``version`` may be the ``reference`` that `publish` returned. Other contents then raise `Conflict`.
 
         With ``upcoming=True`` it first waits until the version is saved, and loads it while it is being
         published. `Miss` then means that it was not saved within ``timeout``.

@@ -192,7 +192,8 @@ input()
 """
     with subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as it:
         try:
-            assert it.stdout and it.stdout.readline()
+            assert it.stdout
+            assert it.stdout.readline()
             it.send_signal(signal.SIGSTOP)
             small_cluster.restart(2)
             small_cluster.wait_ready()
