@@ -11,7 +11,7 @@ A host that returns adds itself to the group, as before.
 
 **Test.** `a_session_outlasts_the_expiry_of_more_holders_than_there_is_parity` and `a_session_that_needs_expired_holders_is_freed_once_those_are_forgotten`.
 
-**Cost.** While any host is expired, an evicted session may stay listed until its last fragment is evicted too. An owner that finds such a chunk reads the expired hosts from etcd: once for each change of the groups, and every 10 s while there are any.
+**Cost.** While any host is expired, an evicted session may stay listed until its last fragment is evicted too. An owner that finds such a chunk reads the expired hosts from etcd.
 If that read fails, the session stays.
 
 **Wrong guesses.** Not letting such hosts expire. Nothing records whether a repair came between two losses, so a fleet that changes quickly would keep its former members for good.
@@ -25,6 +25,10 @@ If that read fails, the session stays.
 **Test.** `a_session_outlasts_the_expiry_of_all_its_holders`, `a_session_whose_holders_have_all_expired_is_freed_once_those_are_forgotten` and `a_record_waits_for_expired_hosts_until_the_drives_evict_it_or_its_shard_is_half_full`.
 
 **Cost.** Nothing records which groups an expired host was in, and an owner keeps the drives' word only in memory. So beside that many expired hosts, a record also lingers if its chunks never reached the drives, or if its shard changed owners between the eviction and the free.
+
+An owner reads the expired hosts anew before each such free, at most once a second for all of them. Without etcd those frees wait. Frees of what the drives have evicted whole do not.
+
+**Wrong guess.** Keeping that list until a group's epoch rises, as before. A group whose founder has expired is deleted once no member has a fragment, and then has no epoch. The story found that.
 
 **What is left.** A shard that is half full frees such sessions as before.
 By reading, an owner that first looks at the session between the hosts' return and the opening of their drives frees it too.

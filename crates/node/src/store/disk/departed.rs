@@ -11,12 +11,14 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::{ChunkRef, NodeKey};
 use tensorkeel_protocol::disk::Locations;
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::groups::Groups;
 
-/// While there are any, or the metadata store does not answer, it is asked no more often.
-const REFRESH: Duration = Duration::from_secs(10);
+/// While the metadata store does not answer, it is asked no more often.
+const RETRY: Duration = Duration::from_secs(10);
+/// The least time between two reads, each of which serves all that have asked before it.
+const PACE: Duration = Duration::from_secs(1);
 /// One that is back counts for this much longer, since its groups name it only once it has opened its drives.
 const RETURN_TIME: Duration = Duration::from_secs(600);
 
@@ -31,8 +33,7 @@ pub(super) struct Departed {
 struct Known {
     /// Each with when it was first seen to be a member again.
     nodes: BTreeMap<NodeKey, Option<Instant>>,
-    /// They include all that groups had lost up to this epoch.
-    epoch: u64,
+    /// When the last read began.
     read_at: Option<Instant>,
     has_failed: bool,
 }
@@ -42,41 +43,41 @@ impl Departed {
         Self { catalog, groups, known: Mutex::default() }
     }
 
-    /// Whether they may have what any of `chunks` lacks, beside the fragments that its group has `found`.
-    pub(super) async fn may_complete(&self, chunks: &[ChunkRef], found: &[Locations]) -> bool {
+    /// Whether they may have what any chunk lacks, beside the fragments that its group has `found`.
+    pub(super) async fn may_complete(&self, found: &[Locations]) -> bool {
         let lacking = found.iter().flat_map(|Locations(places)| {
             places.iter().map(|(_, fragment)| fragment.needed().saturating_sub(places.len()))
         });
-        self.may_bring(chunks, lacking.min()).await
+        self.may_bring(lacking.min()).await
     }
 
     /// Whether they may have enough fragments of any of `chunks` by themselves.
     pub(super) async fn may_restore(&self, chunks: &[ChunkRef]) -> bool {
         let stripes = BTreeSet::from_iter(chunks.iter().filter_map(|it| it.stripe));
-        self.may_bring(chunks, stripes.into_iter().map(|it| self.groups.of(it).data.into()).min()).await
+        self.may_bring(stripes.into_iter().map(|it| self.groups.of(it).data.into()).min()).await
     }
 
-    async fn may_bring(&self, chunks: &[ChunkRef], lacking: Option<usize>) -> bool {
+    async fn may_bring(&self, lacking: Option<usize>) -> bool {
         let Some(lacking) = lacking else { return false };
-        let epoch = chunks.iter().filter_map(|it| it.stripe).map(|it| self.groups.epoch(it)).max();
-        self.count(epoch.unwrap_or(0)).await.is_none_or(|count| count >= lacking.max(1))
+        self.count().await.is_none_or(|count| count >= lacking.max(1))
     }
 
-    /// How many there are, as of `epoch` or later. `None` if the metadata store does not say.
-    async fn count(&self, epoch: u64) -> Option<usize> {
-        let mut known = self.known.lock().await;
-        let is_old = known.read_at.is_none_or(|at| at.elapsed() >= REFRESH);
-        if epoch > known.epoch && (is_old || !known.has_failed) || is_old && !known.nodes.is_empty() {
+    /// How many there are, as of this call or later. `None` if the metadata store does not say.
+    async fn count(&self) -> Option<usize> {
+        let (asked_at, mut known) = (Instant::now(), self.known.lock().await);
+        let is_due = |at: Instant| if known.has_failed { at + RETRY <= asked_at } else { at < asked_at };
+        if known.read_at.is_none_or(is_due) {
+            sleep_until(known.read_at.map_or(asked_at, |at| at + PACE)).await;
+            known.read_at = Some(Instant::now());
             let names = self.catalog.departed().await;
-            (known.read_at, known.has_failed) = (Some(Instant::now()), names.is_err());
+            known.has_failed = names.is_err();
             let departed = BTreeSet::from_iter(names.ok()?.iter().map(NodeKey::of));
             known.nodes.retain(|key, back| {
                 self.groups.topology().member(*key).is_some()
                     && back.get_or_insert_with(Instant::now).elapsed() < RETURN_TIME
             });
             known.nodes.extend(departed.into_iter().map(|key| (key, None)));
-            known.epoch = known.epoch.max(epoch);
         }
-        (epoch <= known.epoch).then_some(known.nodes.len())
+        (!known.has_failed).then_some(known.nodes.len())
     }
 }

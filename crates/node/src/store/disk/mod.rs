@@ -411,7 +411,7 @@ impl Disks {
 
     async fn may_remain(&self, chunks: &[ChunkRef], scope: Scope<'_>) -> bool {
         let found = self.locator.find(chunks, Goal::Readable, scope).await;
-        !found.is_surely_lost || self.departed.may_complete(chunks, &found.locations).await
+        !found.is_surely_lost || self.departed.may_complete(&found.locations).await
     }
 
     /// Whether so many hosts have expired that they may restore one of `chunks` without any member.
