@@ -1,7 +1,8 @@
 """A bit flips in a node's memory."""
 
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -9,12 +10,12 @@ import tensorkeel as tk
 from support import KIB, MIB, fresh, holds, until
 
 
-def flip_a_bit_of(block: bytes, cluster: tk.LocalCluster) -> None:
-    descriptors = Path(f"/proc/{cluster.pid(0)}/fd")
+def flip_a_bit_of(block: bytes, cluster: tk.LocalCluster, host: int = 0, at: int = 0) -> None:
+    descriptors = Path(f"/proc/{cluster.pid(host)}/fd")
     path = next(it for it in descriptors.iterdir() if "tensorkeel-arena" in os.path.realpath(it))
     with path.open("r+b", buffering=0) as arena:
         offset = os.pread(arena.fileno(), 16 * MIB, 0).index(block)
-        os.pwrite(arena.fileno(), bytes([block[0] ^ 1]), offset)
+        os.pwrite(arena.fileno(), bytes([block[at] ^ 1]), offset + at)
 
 
 @pytest.mark.parametrize("size", [4 * KIB, MIB])
@@ -136,6 +137,65 @@ def test_places_tell_a_rotten_copy_from_its_replacement(lone_node: tk.LocalClust
 
     assert tk.places(early) == (tk.places(alike[:1]) + tk.places(alike[1:])) % 2**64
     assert tk.places(early) != tk.places(caches[1].read("old"))
+
+
+@pytest.fixture
+def two_hosts() -> Iterator[tk.LocalCluster]:
+    with tk.LocalCluster(2, "16MiB", metadata_members=1, node_args=["--spare-copies=never"]) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize(("ranks", "size", "rotten"), [(8, 64 * KIB, 7), (8, 7001, 3), (3, 100_003, 0)])
+@pytest.mark.parametrize("where", ["at home", "at the source", "after a fetch"])
+def test_a_rank_checks_its_own_part(
+    two_hosts: tk.LocalCluster, where: str, ranks: int, size: int, rotten: int
+) -> None:
+    keys, parts, host = fresh(2).keys, [fresh(2, size).buffers for _ in range(ranks)], int(where != "at home")
+
+    def cache(host: int, rank: int) -> tk.Cache:
+        return two_hosts.connect(host).cache("model", rank=rank, ranks=ranks).checked_on_load()
+
+    with ThreadPoolExecutor(ranks) as pool:
+        versions, *_ = pool.map(lambda rank: cache(0, rank).put(keys, parts[rank]), range(ranks))
+    if where == "after a fetch":
+        assert len(cache(1, 0).resolve(keys, versions=versions)) == 2
+    flip_a_bit_of(parts[rotten][1], two_hosts, int(where == "after a fetch"), size // 2)
+
+    pinned = [cache(host, rank).resolve(keys, versions=versions) for rank in range(ranks)]
+    loaded = [[bytes(block.data) for block in tk.checked(blocks)] for blocks in pinned]
+
+    assert loaded == [
+        [] if where == "at the source" or rank == rotten else own for rank, own in enumerate(parts)
+    ]
+
+
+@pytest.mark.parametrize("size", [4 * KIB, MIB])
+@pytest.mark.parametrize("read", ["read", "keys", "keys' stream"])
+def test_what_the_node_has_checked_is_trusted_only_in_that_call(
+    two_hosts: tk.LocalCluster, read: str, size: int
+) -> None:
+    cache, contents = two_hosts.connect(0).cache("model").checked_on_load(), fresh(1, size)
+    two_hosts.connect(1).cache("model").open("agent").append(*contents)
+    until(lambda: cache.prefix_len(contents.keys) == 1)
+
+    fetched, local = ([it for batch in READS[read](cache, contents.keys) for it in batch] for _ in range(2))
+    flip_a_bit_of(contents.buffers[0], two_hosts)
+
+    assert len(fetched) == len(local) == 1
+    assert [len(tk.checked(blocks)) for blocks in (fetched, local)] == [1, 0]
+
+
+def test_rot_that_a_turn_adopts_unread_is_found_when_it_is_loaded(lone_node: tk.LocalCluster) -> None:
+    cache, prompt, own = lone_node.connect().cache("model").checked_on_load(), fresh(1), fresh(1)
+    versions = cache.put(*prompt)
+    flip_a_bit_of(prompt.buffers[0], lone_node)
+    turn = cache.turn("agent")
+    assert len(turn.resolve((prompt + own).keys)) == 1
+
+    turn.append(*own, at=1)
+
+    blocks = cache.read("agent")
+    assert (blocks[0].version, tk.checked(blocks)) == (versions[0], [])
 
 
 @pytest.mark.parametrize("size", [4 * KIB, 3 * MIB])

@@ -324,7 +324,8 @@ type Described = (Vec<(PinId, Span)>, Vec<BlockInfo>);
 
 /// Where the first `count` blocks of `views` lie, and the versions that their bytes have now.
 ///
-/// Only the first rank hashes them, since the node checks that all name the same versions.
+/// Only the first rank hashes them, since the node checks that all name the same versions. Nobody does if they
+/// are checked on load: they keep their versions, so whoever loads them will find any rot.
 fn describe(namespace: &Namespace, part: Part, views: &[Blocks], count: usize) -> Result<Described> {
     let (mut spans, mut blocks) = (Vec::new(), Vec::new());
     for view in views {
@@ -332,7 +333,7 @@ fn describe(namespace: &Namespace, part: Part, views: &[Blocks], count: usize) -
         spans.extend(view.spans(0..left as u32).into_iter().map(|span| (view.pin().1, span)));
         for block in view.iter().take(left) {
             let version = match part.rank() {
-                0 => Version::of(namespace, block.stored_key(), block.whole()),
+                0 if view.is_readable() => Version::of(namespace, block.stored_key(), block.whole()),
                 _ => block.version(),
             };
             blocks.push(BlockInfo {

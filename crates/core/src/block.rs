@@ -115,7 +115,7 @@ impl Version {
         Self::bind(namespace, key, bytes.len(), Digest::of(bytes))
     }
 
-    fn bind(namespace: Digest, key: &[u8], len: usize, contents: Digest) -> Self {
+    pub(crate) fn bind(namespace: Digest, key: &[u8], len: usize, contents: Digest) -> Self {
         let mut text = SmallVec::<[u8; 128]>::new();
         for part in [&namespace.0[..], &contents.0, &(len as u64).to_le_bytes(), key] {
             text.extend_from_slice(part);
@@ -146,7 +146,11 @@ impl VersionHasher {
 
     /// Gives what [`Version::of`] gives for all the bytes.
     pub fn finish(self, namespace: &Namespace, key: &[u8]) -> Version {
-        Version::bind(namespace.digest(), key, self.len, self.contents.finish_128().into())
+        self.finish_under(namespace.digest(), key)
+    }
+
+    pub(crate) fn finish_under(self, namespace: Digest, key: &[u8]) -> Version {
+        Version::bind(namespace, key, self.len, self.contents.finish_128().into())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, io};
 
@@ -44,6 +44,7 @@ pub(crate) struct Shared {
     pub(crate) index: Region,
     /// No draft or chunk may be dropped under this lock, because dropping one takes it.
     pub(crate) state: Mutex<State>,
+    pub(crate) checks: AtomicU64,
     files: [OwnedFd; 2],
     on_release: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_watched: AtomicBool,
@@ -86,7 +87,7 @@ impl Arena {
             census: Census::default(),
         });
         let (files, on_release, is_watched) = ([arena_file, index_file], OnceLock::new(), false.into());
-        Ok(Self(Arc::new(Shared { arena, index, state, files, on_release, is_watched })))
+        Ok(Self(Arc::new(Shared { arena, index, state, checks: 0.into(), files, on_release, is_watched })))
     }
 
     /// Faults all of the arena in. It changes no byte, so the arena may be in use meanwhile.
@@ -140,6 +141,11 @@ impl Arena {
     /// Says whether anybody is waiting for memory.
     pub fn watch(&self, is_watched: bool) {
         self.0.is_watched.store(is_watched, Ordering::SeqCst);
+    }
+
+    /// How many chunks have been [checked as they arrived](Chunk::note_checked). It orders that with calls, without a clock.
+    pub fn checks(&self) -> u64 {
+        self.0.checks.load(Ordering::Relaxed)
     }
 
     /// How much is taken.

@@ -2,13 +2,13 @@
 
 use std::collections::btree_map;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Weak};
 use std::{fmt, ptr};
 
 use tensorkeel_core::engine::Span;
 use tensorkeel_core::inspect::Origin;
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Namespace, Version};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Leaves, Namespace, Version};
 
 use crate::arena::{Shared, State};
 use crate::manifest::{Entry, Manifest};
@@ -32,6 +32,8 @@ pub(crate) struct Resident {
     padding_bytes: u16,
     damaged: AtomicBool,
     origin: AtomicU8,
+    /// Which of the arena's [checks](crate::Arena::checks) was of this chunk, or zero.
+    check: AtomicU64,
 }
 
 impl Chunk {
@@ -44,6 +46,7 @@ impl Chunk {
             padding_bytes,
             damaged: AtomicBool::new(false),
             origin: AtomicU8::new(Origin::Local as u8),
+            check: AtomicU64::new(0),
         }))
     }
 
@@ -59,6 +62,16 @@ impl Chunk {
             0 => 0,
             _ => self.0.origin.swap(0, Ordering::Relaxed).into(),
         }
+    }
+
+    /// Every block has just been found to match its version, as it arrived.
+    pub fn note_checked(&self) {
+        self.0.check.store(self.0.shared.checks.fetch_add(1, Ordering::Relaxed) + 1, Ordering::Relaxed);
+    }
+
+    /// Whether that was after the arena had counted so many [`checks`](crate::Arena::checks), and still holds.
+    pub fn is_checked_since(&self, checks: u64) -> bool {
+        self.0.check.load(Ordering::Relaxed) > checks && !self.is_damaged()
     }
 
     /// A handle that does not keep the chunk.
@@ -156,7 +169,7 @@ impl Chunk {
     /// How an engine finds `blocks` blocks from `first` on. Panics if the chunk has fewer.
     pub fn span(&self, first: u32, blocks: u32) -> Span {
         assert!(first as usize + blocks as usize <= self.len(), "{self:?} lacks {blocks} blocks at {first}");
-        Span { manifest: self.0.manifest, first, blocks }
+        Span { manifest: self.0.manifest, first, blocks, is_checked: false }
     }
 
     /// Whether another clone exists.
@@ -187,6 +200,7 @@ impl Chunk {
             let listed = unsafe { shared.index.bytes_mut(*manifest, size) };
             Manifest::relocate(listed.expect("it is in the index"), block, new.offset);
             state.space.vacate([old]);
+            self.0.check.store(0, Ordering::Relaxed);
             moved_bytes += u64::from(old.len);
         }
         moved_bytes
@@ -215,6 +229,10 @@ impl Chunk {
     /// it. Holders should treat it as missing and drop it.
     pub fn is_damaged(&self) -> bool {
         self.0.damaged.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn leaves(&self) -> &[Leaves] {
+        self.0.manifest().leaves()
     }
 
     fn entry(&self, block: usize) -> &Entry {

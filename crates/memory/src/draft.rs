@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
-use tensorkeel_core::{BlockInfo, ChunkRef, MAX_CHUNK_BLOCKS, Namespace};
+use tensorkeel_core::{BlockInfo, ChunkRef, Leaves, MAX_CHUNK_BLOCKS, Namespace};
+use zerocopy::FromZeros;
 
 use crate::arena::Shared;
 use crate::chunk::WeakChunk;
@@ -16,11 +18,13 @@ use crate::{Chunk, Full, footprint};
 pub struct Draft {
     shared: Arc<Shared>,
     places: VecDeque<Place>,
+    /// For each block, its leaves if they are known.
+    leaves: VecDeque<Option<Box<Leaves>>>,
 }
 
 impl Draft {
     pub(crate) fn new(shared: Arc<Shared>, places: Vec<Place>) -> Self {
-        Self { shared, places: places.into() }
+        Self { shared, leaves: vec![None; places.len()].into(), places: places.into() }
     }
 
     /// The number of blocks.
@@ -72,15 +76,30 @@ impl Draft {
         })
     }
 
+    /// Keeps the leaves of a block for its manifest. They count only if the block is sealed with their version.
+    pub fn set_leaves(&mut self, block: usize, leaves: Option<Leaves>) {
+        self.leaves[block] = leaves.map(Box::new);
+    }
+
+    /// Fills it with these `blocks` of `chunk`, and their leaves. Panics unless it has their lengths.
+    pub fn copy_from(&mut self, chunk: &Chunk, blocks: Range<usize>) {
+        for (copy, original) in blocks.enumerate() {
+            self.block_mut(copy).copy_from_slice(chunk.data(original));
+            self.set_leaves(copy, chunk.leaves().get(original).cloned());
+        }
+    }
+
     /// Moves the first `blocks` blocks into a draft of their own. Panics if there are fewer.
     pub fn take_front(&mut self, blocks: usize) -> Self {
-        Self::new(self.shared.clone(), self.places.drain(..blocks).collect())
+        let (places, leaves) = (self.places.drain(..blocks).collect(), self.leaves.drain(..blocks).collect());
+        Self { shared: self.shared.clone(), places, leaves }
     }
 
     /// Adds the blocks of `other`, which must be from the same arena, after this draft's own.
     pub fn append(&mut self, mut other: Self) {
         assert!(Arc::ptr_eq(&self.shared, &other.shared), "drafts of two arenas");
         self.places.append(&mut other.places);
+        self.leaves.append(&mut other.leaves);
     }
 
     /// Makes the blocks a chunk, immutable from here on. The caller vouches that they have these versions.
@@ -99,7 +118,8 @@ impl Draft {
     ) -> Result<(Chunk, Option<Self>), Full> {
         assert!((1..=MAX_CHUNK_BLOCKS).contains(&blocks.len()), "a chunk of {} blocks", blocks.len());
         assert!(self.lens().eq(blocks.iter().map(|block| block.len)), "the blocks do not fit the draft");
-        let (whole, size, digest) = (ChunkRef::whole(blocks), Manifest::size_for(blocks), namespace.digest());
+        let (whole, leaves, digest) = (ChunkRef::whole(blocks), self.all_leaves(), namespace.digest());
+        let size = Manifest::size_for(blocks, leaves.len());
 
         let mut state = self.shared.state.lock();
         if let Some(resident) = state.chunks.get(&whole.id).and_then(WeakChunk::upgrade) {
@@ -110,7 +130,7 @@ impl Draft {
         let offset = state.space.index.take(size, Placement::Low).ok_or(Full::Index)?;
         // SAFETY: the range was allocated just now, and nothing refers to it yet.
         let out = unsafe { self.shared.index.bytes_mut(offset, size as usize) }.expect("it is in the index");
-        Manifest::write(out, digest, blocks, self.places.make_contiguous());
+        Manifest::write(out, digest, blocks, self.places.make_contiguous(), &leaves);
         self.places.clear();
 
         let padding_bytes =
@@ -119,6 +139,14 @@ impl Draft {
         state.chunks.insert(whole.id, chunk.downgrade());
         state.census.add(namespace, digest, whole);
         Ok((chunk, None))
+    }
+
+    /// Those of every block, with zeros for any that has none. If most have none, they are not worth the room.
+    fn all_leaves(&self) -> Vec<Leaves> {
+        if self.leaves.iter().flatten().count() * 2 < self.len() {
+            return Vec::new();
+        }
+        self.leaves.iter().map(|it| it.as_deref().cloned().unwrap_or_else(Leaves::new_zeroed)).collect()
     }
 }
 

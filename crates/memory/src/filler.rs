@@ -21,7 +21,7 @@ use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher, engine};
 use crate::extents::PAGE_BYTES;
 use crate::region::{Access, Advice, HUGE_PAGE_BYTES, Region};
 use crate::space::GRANULE_BYTES;
-use crate::streaming::snapshot_and_hash;
+use crate::streaming::{copy_unhashed, snapshot_and_hash};
 use crate::{Mapping, footprint};
 
 /// One system call writes at most this much, which is then hashed while it is still in cache. Others wait meanwhile.
@@ -42,8 +42,8 @@ pub struct Filler {
 #[derive(Debug)]
 pub struct Filling {
     filler: Filler,
-    /// What is written may be padded to a multiple of this.
-    granule_bytes: u64,
+    /// It writes one rank's parts, which have no versions.
+    is_of_parts: bool,
     /// The whole huge pages of the reservation, in order, and a mapping in which only they are writable.
     window: Option<(Vec<Range<u64>>, Region)>,
 }
@@ -97,8 +97,7 @@ impl Filler {
         part: engine::Part,
         blocks: impl IntoIterator<Item = (u64, usize)>,
     ) -> Result<Filling> {
-        // What follows a rank's part is the next rank's.
-        let granule_bytes = if part == engine::Part::WHOLE { GRANULE_BYTES } else { 1 };
+        let is_of_parts = part != engine::Part::WHOLE;
         let mut runs = Vec::<Range<u64>>::new();
         for (offset, len) in blocks {
             let end = u32::try_from(len).ok().and_then(|len| offset.checked_add(footprint(len)));
@@ -120,7 +119,7 @@ impl Filler {
         open.sort_unstable_by_key(|pages| pages.start);
         // A process that has run out of addresses or mappings can still write.
         let region = (!open.is_empty()).then(|| self.window(&open).ok()).flatten();
-        Ok(Filling { filler: self.clone(), granule_bytes, window: region.map(|region| (open, region)) })
+        Ok(Filling { filler: self.clone(), is_of_parts, window: region.map(|region| (open, region)) })
     }
 
     /// A mapping of the arena that no other copy uses, in which only `open` is writable.
@@ -167,6 +166,7 @@ impl Filling {
     /// Copies some of the reservation's blocks to their places, and gives their versions. Threads may share the work.
     ///
     /// The copy is what is hashed, so a version fits its block even if the source changes meanwhile.
+    /// A rank's parts are not hashed, and their versions mean nothing: the node hashes the whole blocks.
     pub fn fill<'a>(
         &self,
         namespace: &Namespace,
@@ -175,9 +175,11 @@ impl Filling {
         let mut parts = Vec::new();
         blocks.into_iter().for_each(|block| self.split(block, &mut parts));
         let (mut versions, mut hasher, mut left) = (Vec::new(), VersionHasher::default(), &parts[..]);
+        // What follows a rank's part is the next rank's, so that is not padded.
+        let granule_bytes = if self.is_of_parts { 1 } else { GRANULE_BYTES };
         while !left.is_empty() {
             let group;
-            (group, left) = left.split_at(neighbours(left, self.granule_bytes));
+            (group, left) = left.split_at(neighbours(left, granule_bytes));
             let window = self.window.as_ref().filter(|_| group[0].is_mapped).map(|(_, region)| region);
             if window.is_none() {
                 let failed =
@@ -188,8 +190,12 @@ impl Filling {
                 if let Some(window) = window {
                     // SAFETY: the window is writable here, and the node gives a reserved block to one writer alone.
                     let place = unsafe { window.bytes_mut(offset, bytes.len()) };
-                    snapshot_and_hash(place.expect("it is inside the window"), bytes, &mut hasher);
-                } else {
+                    let place = place.expect("it is inside the window");
+                    match self.is_of_parts {
+                        true => copy_unhashed(place, bytes),
+                        false => snapshot_and_hash(place, bytes, &mut hasher),
+                    }
+                } else if !self.is_of_parts {
                     // SAFETY: that one writer has finished with these bytes.
                     let place = unsafe { self.filler.stored.bytes(offset, bytes.len()) };
                     hasher.update(place.expect("the file cannot grow, and it has been written"));

@@ -1,8 +1,8 @@
-//! The layout of a chunk's manifest in the index: a header, an entry for each block, then the keys.
+//! The layout of a chunk's manifest in the index: a header, an entry for each block, the keys, and perhaps leaves.
 //!
 //! Engines read this layout, so changing it changes [`tensorkeel_core::PROTOCOL_VERSION`].
 
-use tensorkeel_core::{BlockInfo, Digest, MAX_KEY_BYTES, Version};
+use tensorkeel_core::{BlockInfo, Digest, Leaves, MAX_KEY_BYTES, Version};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::region::Region;
@@ -33,7 +33,9 @@ struct Header {
     magic: [u8; 8],
     /// With it, blocks can be rehashed by somebody who knows no session.
     namespace: [u8; 16],
-    blocks: u32,
+    blocks: u16,
+    /// For how many blocks the manifest ends with leaves: all or none.
+    leaves: u16,
     /// The size of the whole manifest.
     size: u32,
 }
@@ -49,21 +51,29 @@ pub(crate) struct Entry {
 }
 
 impl<'a> Manifest<'a> {
-    /// The size of the manifest of `blocks`.
-    pub(crate) fn size_for(blocks: &[BlockInfo]) -> u64 {
-        size(blocks.len(), blocks.iter().map(|block| block.key.as_bytes().len()).sum())
+    /// The size of the manifest of `blocks`, with so many `leaves`.
+    pub(crate) fn size_for(blocks: &[BlockInfo], leaves: usize) -> u64 {
+        size(blocks.len(), blocks.iter().map(|block| block.key.as_bytes().len()).sum(), leaves)
     }
 
     /// The most that this many blocks can need, whatever their keys and however they are cut into chunks.
     pub(crate) fn most_bytes(blocks: usize) -> u64 {
-        blocks as u64 * size(1, MAX_KEY_BYTES)
+        blocks as u64 * size(1, MAX_KEY_BYTES, 1)
     }
 
     /// Writes a manifest over `out`, which has [`Self::size_for`] bytes.
-    pub(crate) fn write(out: &mut [u8], namespace: Digest, blocks: &[BlockInfo], places: &[Place]) {
-        let size = out.len() as u32;
+    pub(crate) fn write(
+        out: &mut [u8],
+        namespace: Digest,
+        blocks: &[BlockInfo],
+        places: &[Place],
+        leaves: &[Leaves],
+    ) {
+        let (size, count) = (out.len() as u32, blocks.len() as u16);
+        leaves.write_to_suffix(out).expect("room for the leaves");
         let (header, rest) = Header::mut_from_prefix(out).expect("room for the header");
-        *header = Header { magic: MAGIC, namespace: namespace.0, blocks: blocks.len() as u32, size };
+        *header =
+            Header { magic: MAGIC, namespace: namespace.0, blocks: count, leaves: leaves.len() as u16, size };
         let (entries, keys) =
             <[Entry]>::mut_from_prefix_with_elems(rest, blocks.len()).expect("room for the entries");
         let mut key_start = 0;
@@ -107,6 +117,11 @@ impl<'a> Manifest<'a> {
         self.entries
     }
 
+    /// One for each entry, or none. Ask them whether they are of its block.
+    pub(crate) fn leaves(self) -> &'a [Leaves] {
+        <[Leaves]>::ref_from_suffix_with_elems(self.keys, self.header.leaves.into()).map_or(&[], |(_, it)| it)
+    }
+
     #[inline]
     pub(crate) fn key(self, entry: &Entry) -> Option<&'a [u8]> {
         self.keys.get(entry.key_start.into()..)?.get(..entry.key_len.into())
@@ -123,6 +138,7 @@ impl Entry {
     }
 }
 
-fn size(blocks: usize, key_bytes: usize) -> u64 {
-    (size_of::<Header>() + blocks * size_of::<Entry>() + key_bytes).next_multiple_of(GRANULE_BYTES) as u64
+fn size(blocks: usize, key_bytes: usize, leaves: usize) -> u64 {
+    let bytes = size_of::<Header>() + blocks * size_of::<Entry>() + key_bytes + leaves * size_of::<Leaves>();
+    bytes.next_multiple_of(GRANULE_BYTES) as u64
 }

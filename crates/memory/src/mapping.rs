@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use rustix::fs::fstat;
 use tensorkeel_core::engine::{Piece, Span};
-use tensorkeel_core::{Error, Result, Version};
+use tensorkeel_core::{Error, Leaves, Result, Version};
 
 use crate::manifest::{Entry, Manifest};
 use crate::prefault::populate;
@@ -36,6 +36,8 @@ pub struct BlockView<'a> {
     pub version: Version,
     /// The bytes.
     pub data: &'a [u8],
+    /// What the index has in the place of its leaves, if anything.
+    pub leaves: Option<&'a Leaves>,
 }
 
 /// Where a whole extent is in this process.
@@ -71,7 +73,8 @@ impl Mapping {
         // SAFETY: the node keeps a pinned chunk resident.
         let manifest = unsafe { Manifest::read(&self.index, span.manifest) }?;
         let entries = manifest.entries().get(span.first as usize..)?.get(..span.blocks as usize)?;
-        Some(SpanView { arena: &self.arena, manifest, entries })
+        let leaves = manifest.leaves().get(span.first as usize..).unwrap_or_default();
+        Some(SpanView { arena: &self.arena, manifest, entries, leaves })
     }
 
     /// Makes the pieces of an [`crate::Extent`] consecutive in this process, without a copy.
@@ -105,6 +108,7 @@ pub struct SpanView<'a> {
     arena: &'a Region,
     manifest: Manifest<'a>,
     entries: &'a [Entry],
+    leaves: &'a [Leaves],
 }
 
 impl<'a> SpanView<'a> {
@@ -129,7 +133,8 @@ impl<'a> SpanView<'a> {
         let place = entry.place();
         // SAFETY: nobody writes the blocks of a resident chunk.
         let data = unsafe { self.arena.bytes(place.offset, place.len as usize) }?;
-        Some(BlockView { key: self.manifest.key(entry)?, version: entry.version(), data })
+        let leaves = self.leaves.get(position as usize);
+        Some(BlockView { key: self.manifest.key(entry)?, version: entry.version(), data, leaves })
     }
 }
 

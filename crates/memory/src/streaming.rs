@@ -3,7 +3,7 @@
 //! An ordinary arena first reads the line that it overwrites, which is a third of a copy's memory traffic.
 //! Nothing is gained by it where a large block is written, since no cache keeps that until it is read.
 
-use tensorkeel_core::VersionHasher;
+use tensorkeel_core::{LeafHasher, VersionHasher};
 
 /// Hashing and storing alternate in steps this short, so that the stores drain while the next step is hashed.
 const STEP_BYTES: usize = 4 << 10;
@@ -13,7 +13,7 @@ const PIECE_BYTES: usize = 16 << 10;
 const MIN_STREAMED_BYTES: usize = 256 << 10;
 
 /// Copies `from`, which should be in this core's cache, to `to` of the same length, and adds it to `hasher`.
-pub fn copy_and_hash(to: &mut [u8], from: &[u8], hasher: &mut VersionHasher) {
+pub fn copy_and_hash(to: &mut [u8], from: &[u8], hasher: &mut LeafHasher) {
     assert_eq!(to.len(), from.len());
     // The fence would cost more than it saves.
     if from.len() < 4 * STEP_BYTES {
@@ -48,6 +48,13 @@ pub(crate) fn snapshot_and_hash(to: &mut [u8], from: &[u8], hasher: &mut Version
         }
         finish();
     }
+}
+
+/// Copies `from` to `to` of the same length, for another process to hash.
+pub(crate) fn copy_unhashed(to: &mut [u8], from: &[u8]) {
+    assert_eq!(to.len(), from.len());
+    copy(to, from);
+    finish();
 }
 
 /// Copies `from` to `to`, which have the same length. Call [`finish`] before another thread may look.

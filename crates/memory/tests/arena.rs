@@ -118,7 +118,7 @@ fn no_offset_leads_outside_the_files() {
     assert!(mapping.block(Span { first: 2, ..chunk.span(0, 1) }, 0).is_err());
     assert!(mapping.block(Span { first: u32::MAX, ..chunk.span(0, 2) }, 1).is_err());
     for manifest in (1..4096).chain([32 << 20, u64::MAX - 7]) {
-        assert!(mapping.block(Span { manifest, first: 0, blocks: 1 }, 0).is_err(), "at {manifest}");
+        assert!(mapping.block(Span { manifest, ..chunk.span(0, 1) }, 0).is_err(), "at {manifest}");
     }
     for offset in [(1 << 20) - 1, u64::MAX] {
         assert!(fill(&arena, offset, b"12").is_err());

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use foldhash::quality::FixedState;
-use tensorkeel_core::engine::{Request, View};
-use tensorkeel_core::{Error, Result, Version};
+use tensorkeel_core::engine::{Request, Span, View};
+use tensorkeel_core::{Digest, Error, Result, Version};
 use tokio::task::spawn_blocking;
 
 use super::{Block, Blocks};
@@ -62,7 +62,7 @@ impl Blocks {
     pub fn checked(&self, positions: Range<u32>, share: Share) -> Self {
         let (start, mut end) = (positions.start.min(self.len()), positions.end.min(self.len()));
         if self.0.checking != Checking::Upfront
-            && let Some(position) = self.first_damaged(start..end, share)
+            && let Some(position) = self.first_unsound(start..end, share)
         {
             self.report(position);
             end = self.start_of_chunk(position);
@@ -94,11 +94,13 @@ impl Blocks {
         self.iter().map(|block| block.place()).fold(0, u64::wrapping_add)
     }
 
-    /// Hashes every block again, and blocks until that is done. A resolve has done so once already.
+    /// Hashes all of every block again, and blocks until that is done. A resolve has done so once already.
     ///
     /// A block that does not match its version is an [`Error::Miss`], and the node is told to drop it.
     pub fn verify(&self) -> Result<()> {
-        let Some(position) = self.first_damaged(0..self.len(), Share::ALL) else { return Ok(()) };
+        let namespace = self.0.namespace.digest();
+        let damaged = self.first_damaged(0..self.len(), 1, |at| self.get(at), |it| it.is_intact(namespace));
+        let Some(position) = damaged else { return Ok(()) };
         self.report(position);
         Err(Error::Miss(format!("block {position} does not match its checksum")))
     }
@@ -106,7 +108,7 @@ impl Blocks {
     /// These blocks up to the first chunk in which one does not match its version. The node drops that chunk.
     pub(crate) async fn sound_part(self, deadline: Deadline) -> Self {
         let blocks = self.clone();
-        let check = move || blocks.first_damaged(0..blocks.len(), Share::ALL);
+        let check = move || blocks.first_unsound(0..blocks.len(), Share::ALL);
         let damaged = match self.0.view.bytes <= MAX_CALLER_BYTES as u64 {
             true => check(),
             false => outcome_of(spawn_blocking(check)).await,
@@ -117,18 +119,33 @@ impl Blocks {
         self.cut(sound, self.len() - sound + self.missed() + self.arriving(), 0, self.is_unconfirmed())
     }
 
-    /// Much work is spread over a few threads. The other ranks are doing the same, on the same processors.
-    fn first_damaged(&self, positions: Range<u32>, share: Share) -> Option<u32> {
-        let (next, namespace) = (AtomicU32::new(positions.start), self.0.namespace.digest());
-        let due = |position| self.get(position).filter(|block| share.has(block));
-        let is_sound = |it: Block| Version::under(namespace, it.stored_key(), it.whole()) == it.version();
+    /// The first of `positions` whose data is damaged, among those that are left for this `share` to check.
+    fn first_unsound(&self, positions: Range<u32>, share: Share) -> Option<u32> {
+        let namespace = self.0.namespace.digest();
+        let due = |at| (!self.span_of(at).is_checked).then(|| self.get(at))?.filter(|it| share.has(it));
+        let ranks = self.0.part.ranks() * share.among as usize;
+        self.first_damaged(positions, ranks, due, |block| block.is_own_part_intact(namespace))
+    }
+
+    /// Much work is spread over a few threads. So many `ranks` are doing the same, on the same processors.
+    fn first_damaged<'a>(
+        &self,
+        positions: Range<u32>,
+        ranks: usize,
+        due: impl Fn(u32) -> Option<Block<'a>> + Sync,
+        is_intact: impl Fn(Block) -> bool + Sync,
+    ) -> Option<u32> {
+        let next = AtomicU32::new(positions.start);
         let first_damaged = || {
             let claimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
-            claimed.take_while(|at| *at < positions.end).find(|&at| due(at).is_some_and(|it| !is_sound(it)))
+            claimed.take_while(|at| *at < positions.end).find(|&at| due(at).is_some_and(|it| !is_intact(it)))
         };
-        let bytes = positions.clone().filter_map(due).map(|block| block.size()).sum();
-        let threads = threads_for(bytes, positions.len(), self.0.part.ranks() * share.among as usize);
-        on_threads(threads, first_damaged).into_iter().flatten().min()
+        let bytes = positions.clone().filter_map(&due).map(|block| block.size()).sum();
+        on_threads(threads_for(bytes, positions.len(), ranks), first_damaged).into_iter().flatten().min()
+    }
+
+    fn span_of(&self, position: u32) -> Span {
+        self.0.view.spans[self.0.ends.partition_point(|&end| end <= position)]
     }
 
     fn start_of_chunk(&self, position: u32) -> u32 {
@@ -142,7 +159,7 @@ impl Blocks {
 
     /// The request that has the node check the block at `position`.
     pub(crate) fn doubt(&self, position: u32) -> Request {
-        let manifest = self.0.view.spans[self.0.ends.partition_point(|&end| end <= position)].manifest;
+        let manifest = self.span_of(position).manifest;
         let has_it = |source: &&Self| source.0.view.spans.iter().any(|span| span.manifest == manifest);
         let mut pinned = self;
         while let Some(part) = pinned.0.sources.iter().find(has_it) {
@@ -153,6 +170,18 @@ impl Blocks {
 }
 
 impl Block<'_> {
+    fn is_intact(&self, namespace: Digest) -> bool {
+        Version::under(namespace, self.stored_key(), self.whole()) == self.version()
+    }
+
+    /// It reads the other ranks' parts only if no leaves confirm its own.
+    fn is_own_part_intact(&self, namespace: Digest) -> bool {
+        let (whole, key) = (self.whole(), self.stored_key());
+        let leaves = self.0.leaves.filter(|it| it.are_of(namespace, key, whole.len(), self.version()));
+        leaves.is_some_and(|it| it.confirm(whole, self.1.0.part.within(whole.len())))
+            || self.is_intact(namespace)
+    }
+
     /// What it adds to [`Blocks::places`].
     pub fn place(&self) -> u64 {
         let connection = &self.1.0.connection;

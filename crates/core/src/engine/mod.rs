@@ -370,6 +370,8 @@ pub struct Span {
     pub first: u32,
     /// How many blocks.
     pub blocks: u32,
+    /// The node has checked all of the chunk during this call or stream, so nobody need do that again.
+    pub is_checked: bool,
 }
 
 /// Names a reservation within one connection.

@@ -180,7 +180,12 @@ impl<S: Service> Connection<S> {
                     true => Some(Box::pin(self.admit_listing(deadline)).await?),
                     false => None,
                 };
-                self.service.clone().serve(&self.engine, request, deadline).await
+                let checks = self.engine.checks();
+                let mut response = self.service.clone().serve(&self.engine, request, deadline).await?;
+                if let Response::View(view) = &mut response {
+                    self.engine.name_checked(view, checks);
+                }
+                Ok(response)
             }
         }
     }

@@ -188,6 +188,20 @@ impl Engine {
         })
     }
 
+    /// What a call that begins now must pass to [`Self::name_checked`].
+    pub(super) fn checks(&self) -> u64 {
+        self.memory.arena().checks()
+    }
+
+    /// Has `view` name the chunks that the node has checked `since`, so that the engine does not hash them again.
+    pub(super) fn name_checked(&self, view: &mut View, since: u64) {
+        let grants = self.grants.borrow();
+        let chunks = grants.pins.get(&view.pin).map_or(&[][..], |pin| &pin.chunks);
+        for (chunk, span) in chunks.iter().zip(&mut view.spans) {
+            span.is_checked |= chunk.span(0, 0).manifest == span.manifest && chunk.is_checked_since(since);
+        }
+    }
+
     /// How many blocks of `view` come from each origin.
     pub(crate) fn take_origins(&self, view: &View) -> [u64; 3] {
         let (grants, mut blocks) = (self.grants.borrow(), [0; 3]);
@@ -252,7 +266,7 @@ impl Engine {
 
     /// Runs `fetch`, which gives up by a deadline of its own, and pins the first blocks that it pushes.
     pub(crate) async fn stream(&self, wanted: u32, fetch: impl AsyncFnOnce(Feed) + 'static) -> Result<View> {
-        let (backlog, feed) = Backlog::new(self.permit.clone(), wanted);
+        let (backlog, feed) = Backlog::new(self.permit.clone(), wanted, self.checks());
         let mut fetch = Box::pin(waits::continued(async move { fetch(feed).await }));
         if fetch.as_mut().now_or_never().is_none() {
             self.pace.spawn(fetch);
@@ -341,7 +355,7 @@ impl Engine {
         };
         check_lens(&Vec::from_iter(new.blocks.iter().map(|block| block.len)))?;
         let (grants, mut rest, mut chunks) = (self.grants.borrow(), &new.blocks[..], HashMap::default());
-        let part = |&(pin, Span { manifest, first, blocks }): &(PinId, Span)| {
+        let part = |&(pin, Span { manifest, first, blocks, .. }): &(PinId, Span)| {
             // Each part of a view is named once, so the copies take no more than the engine was charged for it.
             let unnamed = chunks.entry(pin).or_insert(grants.pins.get(&pin)?.chunks.iter());
             let chunk: &Chunk = unnamed.find(|chunk| chunk.span(0, 0).manifest == manifest)?;
@@ -479,7 +493,8 @@ impl Engine {
 
     async fn view_from(&self, backlog: Rc<Backlog>) -> Result<View> {
         let Batch { parts, missed, arriving, is_stale, is_recovered, guard } = backlog.take().await?;
-        let view = self.view(parts, guard)?;
+        let mut view = self.view(parts, guard)?;
+        self.name_checked(&mut view, backlog.checks);
         self.follow_with(view.pin, (arriving > 0).then_some(backlog));
         Ok(View {
             missed: missed.blocks,

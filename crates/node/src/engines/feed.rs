@@ -20,6 +20,8 @@ pub(crate) struct Feed(Rc<RefCell<Vec<Weak<Backlog>>>>);
 /// What has arrived and has not been handed over yet. It counts against the engine's quota.
 pub(super) struct Backlog {
     permit: Rc<Permit>,
+    /// How many chunks the node had checked when the stream began.
+    pub(super) checks: u64,
     parts: RefCell<Vec<(Chunk, Range<u32>, Charge)>>,
     /// How many of the wanted blocks have not been pushed.
     awaited: Cell<u32>,
@@ -107,26 +109,27 @@ impl Feed {
 
 impl Backlog {
     /// Both ends, for about `wanted` blocks.
-    pub(super) fn new(permit: Rc<Permit>, wanted: u32) -> (Rc<Self>, Feed) {
+    pub(super) fn new(permit: Rc<Permit>, wanted: u32, checks: u64) -> (Rc<Self>, Feed) {
         let feed = Feed(Rc::default());
-        (Self::of(&feed, permit, wanted), feed)
+        (Self::of(&feed, permit, wanted, checks), feed)
     }
 
     /// Another engine's backlog of the same feed. This one must have been emptied just now.
     pub(super) fn branch(&self, permit: Rc<Permit>) -> Rc<Self> {
         assert!(self.parts.borrow().is_empty(), "the branch would lack blocks");
-        let branch = Self::of(&self.feed, permit, self.awaited.get());
+        let branch = Self::of(&self.feed, permit, self.awaited.get(), self.checks);
         branch.is_stale.set(self.is_stale.get());
         branch.is_recovered.set(self.is_recovered.get());
         self.end.get().into_iter().for_each(|end| drop(branch.end.set(end.clone())));
         branch
     }
 
-    fn of(Feed(all): &Feed, permit: Rc<Permit>, wanted: u32) -> Rc<Self> {
+    fn of(Feed(all): &Feed, permit: Rc<Permit>, wanted: u32, checks: u64) -> Rc<Self> {
         let ((parts, is_stale, is_recovered, end, changed, guard), feed) =
             (Default::default(), Feed(all.clone()));
         let this = Rc::new(Self {
             permit,
+            checks,
             parts,
             awaited: Cell::new(wanted),
             is_stale,

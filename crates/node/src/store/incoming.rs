@@ -4,7 +4,9 @@ use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, Namespace, Version, VersionHasher};
+use tensorkeel_core::{
+    BlockInfo, ChunkId, ChunkRef, LeafHasher, Leaves, MAX_CHUNK_BLOCKS, Namespace, Version,
+};
 use tensorkeel_memory::{Chunk, copy_and_hash};
 
 use super::partial::Partial;
@@ -65,7 +67,7 @@ impl IncomingChunk {
             let (data, rest) = bytes.split_at(block.len as usize);
             bytes = rest;
             self.partial.write(index, |place| place.copy_from_slice(data));
-            Version::under(namespace, block.key.as_bytes(), data) == block.version
+            self.is_intact(index, Leaves::of(namespace, block.key.as_bytes(), data))
         });
         self.seal_if(intact)
     }
@@ -95,8 +97,8 @@ impl IncomingChunk {
         mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<Outcome> {
         let (mut unread, mut buffered, mut intact) = (self.bytes(), 0..0, true);
-        for (index, BlockInfo { key, version, len }) in self.partial.blocks.iter().enumerate() {
-            let (mut hasher, mut gap) = (VersionHasher::default(), 0..*len as usize);
+        for (index, BlockInfo { key, len, .. }) in self.partial.blocks.iter().enumerate() {
+            let (mut hasher, mut gap) = (LeafHasher::new(*len as usize), 0..*len as usize);
             while !gap.is_empty() {
                 if buffered.is_empty() {
                     buffered = 0..unread.min(buffer.len());
@@ -109,7 +111,7 @@ impl IncomingChunk {
                 });
                 (gap.start, buffered.start) = (gap.start + data.len(), buffered.start + data.len());
             }
-            intact &= hasher.finish(&self.namespace, key.as_bytes()) == *version;
+            intact &= self.is_intact(index, hasher.finish(self.namespace.digest(), key.as_bytes()));
             if intact {
                 self.partial.publish(*len as usize);
             }
@@ -123,15 +125,21 @@ impl IncomingChunk {
         mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<Outcome> {
         let (namespace, mut intact) = (self.namespace.digest(), true);
-        for (index, BlockInfo { key, version, len }) in self.partial.blocks.iter().enumerate() {
+        for (index, BlockInfo { key, len, .. }) in self.partial.blocks.iter().enumerate() {
             let read_and_hash =
-                |place: &mut [u8]| read(place).map(|()| Version::under(namespace, key.as_bytes(), place));
-            intact &= self.partial.write_slowly(index, read_and_hash)? == *version;
+                |place: &mut [u8]| read(place).map(|()| Leaves::of(namespace, key.as_bytes(), place));
+            intact &= self.is_intact(index, self.partial.write_slowly(index, read_and_hash)?);
             if intact {
                 self.partial.publish(*len as usize);
             }
         }
         Ok(self.seal_if(intact))
+    }
+
+    /// Whether the block at `index` should have the version that it was found to have. It keeps the leaves.
+    fn is_intact(&self, index: usize, (version, leaves): (Version, Option<Leaves>)) -> bool {
+        self.partial.with_draft(|draft| draft.set_leaves(index, leaves));
+        version == self.partial.blocks[index].version
     }
 
     fn seal_if(self, intact: bool) -> Outcome {

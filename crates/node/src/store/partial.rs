@@ -54,7 +54,7 @@ impl Partial {
         written
     }
 
-    fn with_draft<T>(&self, work: impl FnOnce(&mut Draft) -> T) -> T {
+    pub(super) fn with_draft<T>(&self, work: impl FnOnce(&mut Draft) -> T) -> T {
         let State::Filling { draft, .. } = &mut *self.state.lock() else { panic!("a write after the end") };
         work(draft)
     }
@@ -67,14 +67,18 @@ impl Partial {
         self.changed.notify_all();
     }
 
-    /// `None` if the index has no room for it.
+    /// Call it once every block has been verified. `None` if the index has no room for it.
     pub(super) fn seal(&self, namespace: &Namespace) -> Option<Chunk> {
         let mut state = self.state.lock();
         self.changed.notify_all();
         let State::Filling { draft, .. } = std::mem::replace(&mut *state, State::Abandoned) else {
             panic!("a seal after the end")
         };
-        let chunk = draft.seal(namespace, &self.blocks).ok()?;
+        let (chunk, duplicate) = draft.seal_if_new(namespace, &self.blocks).ok()?;
+        // A copy that was here already has not been looked at.
+        if duplicate.is_none() {
+            chunk.note_checked();
+        }
         *state = State::Sealed(chunk.clone());
         Some(chunk)
     }

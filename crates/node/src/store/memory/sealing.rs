@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use tensorkeel_core::{BlockInfo, ChunkId, Error, MAX_CHUNK_BYTES, Namespace, Result, Version};
+use tensorkeel_core::{BlockInfo, ChunkId, Error, Leaves, MAX_CHUNK_BYTES, Namespace, Result};
 use tensorkeel_memory::{Chunk, Draft};
 
 use super::{Memory, Need};
@@ -57,7 +57,7 @@ impl Memory {
         let _allowance = self.allow(namespace, bytes.into(), &need).await?;
         let mut draft = self.reserve(&lens, need).await?;
         let copy = move || {
-            draft.blocks_mut().zip(source.blocks()).for_each(|(to, from)| to.copy_from_slice(from));
+            draft.copy_from(&source, 0..blocks);
             (draft, source.verify())
         };
         let (draft, is_sound) = reading(chunk.bytes(), copy).await?;
@@ -99,7 +99,7 @@ impl Memory {
     }
 }
 
-/// Gives `blocks` the versions of the bytes in `draft`. No rank can compute them, since each has only its own parts.
+/// Gives `blocks` the versions of the bytes in `draft`, and that their leaves. No rank can compute them, since each has only its own parts.
 pub(crate) async fn compute_versions(
     mut draft: Draft,
     namespace: &Namespace,
@@ -110,8 +110,10 @@ pub(crate) async fn compute_versions(
     let runs = blocks.chunks_mut(blocks.len().div_ceil(hashers).max(1)).map(|blocks| {
         let (mut run, mut named) = (draft.take_front(blocks.len()), blocks.to_vec());
         let hashing = reading(run.lens().fold(0, u32::saturating_add), move || {
-            for (block, bytes) in named.iter_mut().zip(run.blocks_mut()) {
-                block.version = Version::under(namespace, block.key.as_bytes(), bytes);
+            for (index, block) in named.iter_mut().enumerate() {
+                let leaves;
+                (block.version, leaves) = Leaves::of(namespace, block.key.as_bytes(), run.block_mut(index));
+                run.set_leaves(index, leaves);
             }
             (run, named)
         });
