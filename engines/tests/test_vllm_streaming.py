@@ -19,7 +19,8 @@ FLAGS = ["--enable-prefix-caching", "--max-num-batched-tokens", 128]
 
 @pytest.fixture(scope="module", params=[TINY, WINDOWED], ids=["dense", "hybrid"])
 def site(request):
-    model, arguments = request.param, ["--spare-copies=never"]
+    # Blocks arrive chunk by chunk, and these short prompts must have several.
+    model, arguments = request.param, ["--spare-copies=never", "--chunk-size=512KiB"]
     rate = "3MiB" if model == TINY else "1536KiB"
     watched = [*FLAGS, *connector("Watched", "faulty_connectors")]
     with (

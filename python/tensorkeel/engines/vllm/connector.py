@@ -107,9 +107,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         super().bind_kv_cache_manager(kv_cache_manager)
         config = self._vllm_config
         groups = self._groups or Groups(config.cache_config.block_size)
-        workers, saves = config.parallel_config.world_size, self._kv_transfer_config.is_kv_producer
+        workers, role = config.parallel_config.world_size, self._kv_transfer_config.kv_role
         timeout = float(self._kv_transfer_config.kv_connector_extra_config.get("timeout", DEFAULT_TIMEOUT_S))
-        self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
+        self._scheduler = Scheduler(kv_cache_manager, groups, workers, role, timeout)
         self._shared = FIRST
         self._scheduler.may_share_media = partial(media.are_named_by_contents, config)
         siblings.bind(kv_cache_manager, self._scheduler.readers_of_foreign_pages)
@@ -123,9 +123,10 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         if self._scheduler.namespaces:
             return  # vLLM repeats this when it wakes up.
         self._greet([metadata[rank] for rank in sorted(metadata)])
-        addresses = [it.line for it in metadata.values() if isinstance(it, Greeting)]
-        if len(addresses) == self._vllm_config.parallel_config.world_size:
-            self._scheduler.lines = Lines.to(addresses)
+        greetings = [it for it in metadata.values() if isinstance(it, Greeting)]
+        if len(greetings) == self._vllm_config.parallel_config.world_size:
+            self._scheduler.lines = Lines.to([it.line for it in greetings])
+            self._scheduler.block_bytes = max(it.block_bytes for it in greetings)
 
     def _greet(self, greetings: list[Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
@@ -189,8 +190,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
                 del self._aborted[next(iter(self._aborted))]
         if self._announcer:
             self._announcer.request_ended(request)
-        asked = (request.kv_transfer_params or {}).get("do_remote_decode")
-        if asked or self._kv_transfer_config.kv_role == "kv_producer":
+        if self._scheduler.is_for_a_decoder(request):
             told = {"do_remote_prefill": coming, "do_remote_decode": False}
             return False, {**told, NAMESPACE_PARAM: self._scheduler.namespace_digest}
         return False, None
@@ -303,7 +303,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._worker = Worker(
             layer, namespace, self._groups, pages, writes, lambda: layout.processor(config) == processor
         )
-        self._greeting = Greeting(namespace if weights else None, self._worker.line.address)
+        record_bytes = pages.block_bytes[self._groups.full] * part.ranks
+        self._greeting = Greeting(namespace if weights else None, self._worker.line.address, record_bytes)
 
     def follow_rank(self, weights: RankWeights) -> None:
         """The worker has warmed up."""

@@ -104,6 +104,8 @@ class Greeting(KVConnectorHandshakeMetadata):
     """`None` if it cannot tell which weights it has."""
     line: str | None = field(default=None, compare=False)
     """The address of its `lines.Line`."""
+    block_bytes: int = field(default=1, compare=False)
+    """With the parts of the ranks that share its records."""
 
 
 @dataclass

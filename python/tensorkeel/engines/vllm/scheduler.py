@@ -31,6 +31,8 @@ _MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
 _MAX_HANDED_OVER = MAX_WAITING_WITH_PINS // 2
 # How long a step may be held up, in all, for the finds that have begun since the last.
 PATIENCE_S = 0.004
+# Each save becomes a chunk at least, and the directory's work goes by chunks. So saves wait for a full one.
+GATHERED_BYTES, _GATHERED_BLOCKS = 32 << 20, 1024
 # Among the `kv_transfer_params` that a prefiller answers with.
 NAMESPACE_PARAM = "tensorkeel_namespace"
 
@@ -63,17 +65,18 @@ class _Saving:
 class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
-    def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool, timeout: float) -> None:
+    def __init__(self, manager: Any, groups: Groups, workers: int, role: str, timeout: float) -> None:
         self.namespaces: list[str] = []
         """Those of the workers, once they have started."""
         self.lines: Lines | None = None
+        self.block_bytes = 1
         self.may_share_media: Callable[[], bool] = lambda: False
         self.readers_of_foreign_pages: WeakSet[Any] = WeakSet()
         self._patience = PATIENCE_S
         self._awaited: set[int] = set()
         """The tickets whose answers the coming step waits for."""
         self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
-        self._workers, self._saves, self._timeout = workers, saves, timeout
+        self._workers, self._role, self._timeout = workers, role, timeout
         self._tickets, self._save_numbers = count(), count()
         self._queued: dict[str, Any] = {}
         self._turned_away: dict[str, float] = {}
@@ -169,7 +172,7 @@ class Scheduler:
         stay = self._stays.get(request.request_id)
         # vLLM counts tokens as computed while they are still being loaded.
         if stay and stay.has_run:
-            self._save(stay, request.num_computed_tokens)
+            self._save(stay, request.num_computed_tokens, at_once=True)
         self._end(request.request_id)
         if not (stay and stay.has_run and self._may_save(stay)):
             return False
@@ -182,7 +185,7 @@ class Scheduler:
                 self._orders.adapters.add(adapter)
             if stay := self._stays.get(request_id):
                 stay.has_run = True
-                self._save(stay, stay.request.num_computed_tokens + tokens)
+                self._save(stay, stay.request.num_computed_tokens + tokens, self.is_for_a_decoder(stay.request))
         self._find_ahead()
         self._patience, self._awaited = PATIENCE_S, set()
         if self.lines:
@@ -243,6 +246,10 @@ class Scheduler:
         theirs = (request.kv_transfer_params or {}).get(NAMESPACE_PARAM)
         return self.namespace_digest is not None and theirs not in (None, self.namespace_digest)
 
+    def is_for_a_decoder(self, request: Any) -> bool:
+        """Whether another engine may be waiting for its blocks."""
+        return self._role == "kv_producer" or bool((request.kv_transfer_params or {}).get("do_remote_decode"))
+
     def _is_handed_over(self, request: Any) -> bool:
         told = request.kv_transfer_params or {}
         # Another connector's prefiller names itself, and sends the pages its own way.
@@ -261,7 +268,8 @@ class Scheduler:
         # A rank that can save would wait for one that cannot.
         is_agreed = len({answer.can_save for answer in stay.answers}) <= 1
         is_own = not (self.readers_of_foreign_pages and stay.request in self.readers_of_foreign_pages)
-        return self._saves and is_agreed and is_own and self._rounds.may_save(self.holds_pages)
+        is_allowed = self._role != "kv_consumer" and is_agreed and is_own
+        return is_allowed and self._rounds.may_save(self.holds_pages)
 
     def _find_ahead(self) -> None:
         while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
@@ -322,7 +330,7 @@ class Scheduler:
             self._waiting.pop(stay.ticket, None)
             self._orders.ended.append(stay.ticket)
 
-    def _save(self, stay: _Stay, computed_tokens: int) -> None:
+    def _save(self, stay: _Stay, computed_tokens: int, at_once: bool) -> None:
         request, first = stay.request, stay.saved
         # Only tokens that are final have hashes, so a speculated one is never saved.
         end = min(computed_tokens // self._block_tokens, len(request.block_hashes))
@@ -332,6 +340,8 @@ class Scheduler:
         if self._groups.reach and request.session_id:
             # Later blocks would replace the checkpoint at the session's end, and nobody can resume from them.
             end = min(end, max(stay.checkpointed, self._groups.last_checkpoint(request.num_prompt_tokens)))
+        if end > first and not (at_once or checkpoints):
+            end -= (end - first) % min(_GATHERED_BLOCKS, max(1, GATHERED_BYTES // self.block_bytes))
         if end > first and (pages := self._pages(stay)[self._groups.full][first:end]):
             stay.saved = first + len(pages)
             self._order_save(stay, "blocks", first, request.block_hashes[first : stay.saved], pages)
