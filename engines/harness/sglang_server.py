@@ -23,6 +23,7 @@ class Sglang(Server):
         zero_copy: bool = True,
         flags: Sequence[object] = (),
         module: str = "tensorkeel.engines.sglang",
+        label: str | None = None,
     ) -> None:
         backend = {
             "backend_name": "tensorkeel",
@@ -30,6 +31,7 @@ class Sglang(Server):
             "class_name": "TensorkeelStorage",
             "interface_v1": int(zero_copy),
             "hicache_storage_pass_prefix_keys": True,
+            "label": label,
             "timeout": TIMEOUT_S / 3,
         }
         port = free_port()

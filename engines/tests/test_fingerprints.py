@@ -9,7 +9,6 @@ from tensorkeel.engines.fingerprints import Watch, digest_of, hashes_of
 
 
 def large_model():
-    """It takes four audits to read."""
     torch.manual_seed(0)
     model = torch.nn.Linear(4096, 4096, bias=False)
     model.register_buffer("scale", torch.tensor(2.0))
@@ -19,6 +18,10 @@ def large_model():
 
 CHANGES = {
     "row": lambda model: model.weight.data[3001].add_(1),
+    "one element": lambda model: model.weight.data[3001, 77].add_(1),
+    "two that swap": lambda model: model.weight.data[3001, 77:79].copy_(
+        model.weight.data[3001, 77:79].flip(0)
+    ),
     "column": lambda model: model.weight.data[:, 3001].add_(1),
     "buffer": lambda model: model.scale.data.add_(1),
     "expert's row": lambda model: model.experts.data[2, 7].zero_(),
@@ -36,17 +39,6 @@ def test_one_look_sees_a_write_that_moves_no_counter(mode):
             assert not watch.has_changed(), name
             change(model)
             assert watch.has_changed(), name
-
-
-def test_a_single_element_is_seen_by_a_thorough_look_or_in_its_turn():
-    watch = Watch(model := large_model())
-    model.weight.data[3001, 77] += 1
-    assert watch.has_changed(thorough=True)
-    model.weight.data[3001, [77, 79]] = model.weight.data[3001, [79, 77]]
-    assert watch.has_changed(thorough=True)
-    assert not watch.has_changed(thorough=True)
-    model.weight.data[3001, 77] += 1
-    assert any(watch.has_changed() for _ in range(5))
 
 
 def test_digests_go_by_contents():

@@ -16,7 +16,8 @@ def site(request):
     with cluster_of(3) as cluster:
         places = [(TINY, 0), (TINY, 1), (TINY_RETRAINED, 1)]
         engines = [
-            Sglang(model, cluster.socket(host), request.param, module="recording") for model, host in places
+            Sglang(model, cluster.socket(host), request.param, module="recording", label="tests")
+            for model, host in places
         ]
         with running(*engines) as (first, second, retrained):
             # Keys and values of four layers lie apart in the host pool.

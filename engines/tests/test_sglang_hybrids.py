@@ -24,7 +24,9 @@ WINDOW_PAGES = 128 // PAGE_TOKENS
 @pytest.fixture(scope="module")
 def site():
     with cluster_of(3) as cluster:
-        engines = [Sglang(WINDOWED, cluster.socket(host), module="recording") for host in (0, 1)]
+        engines = [
+            Sglang(WINDOWED, cluster.socket(host), module="recording", label="tests") for host in (0, 1)
+        ]
         with running(*engines) as (first, second):
             cache = cluster.connect(2).cache(first.namespace)
             yield SimpleNamespace(cache=cache, first=first, second=second)

@@ -36,9 +36,12 @@ def site(tmp_path_factory):
     (models / "draft").symlink_to(TINY)
     with cluster_of(2) as cluster:
         engines = (
-            Sglang(models / "current", cluster.socket(0), module="releasing"),
-            *(Sglang(TINY, cluster.socket(0), flags=["--admin-api-key", ADMIN_KEY]) for _ in range(2)),
-            Sglang(TINY, cluster.socket(1)),
+            Sglang(models / "current", cluster.socket(0), module="releasing", label="tests"),
+            *(
+                Sglang(TINY, cluster.socket(0), flags=["--admin-api-key", ADMIN_KEY], label="tests")
+                for _ in range(2)
+            ),
+            Sglang(TINY, cluster.socket(1), label="tests"),
         )
         with running(*engines) as (overtaken, *trained, untouched):
             yield SimpleNamespace(cluster=cluster, overtaken=overtaken, trained=trained, untouched=untouched)

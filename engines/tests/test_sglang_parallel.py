@@ -20,7 +20,7 @@ TWO_RANKS = ["--tp-size", 2, "--disable-custom-all-reduce"]
 
 def test_two_ranks_store_each_page_once_and_load_their_own_parts():
     with cluster_of(1) as cluster:
-        engine = Sglang(TINY, cluster.socket(0), flags=TWO_RANKS, module="recording")
+        engine = Sglang(TINY, cluster.socket(0), flags=TWO_RANKS, module="recording", label="tests")
         with running(engine):
             assert set(re.findall(r"in the namespace (\S+)", engine.log)) == {engine.namespace}
             client, tokens = cluster.connect(0), prompt("parallel")
@@ -59,7 +59,7 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
 def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():
     with cluster_of(2) as cluster:
         flags = [*TWO_RANKS, "--admin-api-key", ADMIN_KEY]
-        engine = Sglang(TINY, cluster.socket(0), flags=flags, module="sglang_meddling")
+        engine = Sglang(TINY, cluster.socket(0), flags=flags, module="sglang_meddling", label="tests")
         with running(engine):
             tokens, norm = prompt("meddled"), "model.layers.0.input_layernorm.weight"
 

@@ -36,8 +36,9 @@ def site():
                 cluster.socket(0),
                 flags=["--enable-metrics", "--admin-api-key", ADMIN_KEY],
                 module="sglang_meddling",
+                label="tests",
             ),
-            Sglang(new, cluster.socket(1)),
+            Sglang(new, cluster.socket(1), label="tests"),
         )
         with running(*engines) as (updated, fresh):
             yield SimpleNamespace(client=client, updated=updated, fresh=fresh, old=old, new=new)
@@ -152,14 +153,27 @@ def test_an_engine_serves_and_shares_on_after_a_switch_that_cannot_be_made(site)
     assert site.updated.generate(tokens := prompt(None))[0] == site.fresh.generate(tokens)[0]
 
 
-def test_a_change_that_nobody_announces_reaches_no_other_engine(site):
+def test_a_change_in_place_that_a_flush_follows_reaches_no_other_engine(site):
     tokens, negation = prompt(None), {"name": "model.layers.0.input_layernorm.weight"}
     switch(site.updated, site.new)
 
     send(site.updated, "POST", "/get_weights_by_name", negation)
+    flush(site.updated)
     site.updated.generate(tokens, tokens=4)
     flush(site.updated)
 
     assert site.fresh.generate(tokens, tokens=4)[1] == 0
     switch(site.updated, site.new)
     assert_sharing(site, True)
+
+
+def test_an_engine_with_code_of_its_owners_shares_nothing_without_a_label():
+    with (
+        cluster_of(1) as cluster,
+        running(Sglang(TINY, cluster.socket(0), module="sglang_meddling")) as [engine],
+    ):
+        engine.generate(prompt(None), tokens=4)
+        engine.open("/flush_cache?timeout=60", {}).close()
+
+        assert cluster.connect(0).status()["blocks"] == 0
+        assert 'the code of sglang_meddling needs the option "label"' in engine.log

@@ -223,7 +223,7 @@ def test_a_node_that_dies_during_a_turn_costs_only_the_cache(cluster, sessions):
 
 
 def test_a_model_with_other_code_has_another_namespace(tmp_path):
-    def namespace(code=None, **attributes):
+    def sessions(code=None, label=None):
         folder = shutil.copytree(TINY, tempfile.mkdtemp(dir=tmp_path), dirs_exist_ok=True)
         config = json.loads((TINY / "config.json").read_text())
         config["auto_map"] = {"AutoModelForCausalLM": "own.Own"}
@@ -232,9 +232,11 @@ def test_a_model_with_other_code_has_another_namespace(tmp_path):
             f"import transformers\nclass Own(transformers.LlamaForCausalLM): {code}"
         )
         model = AutoModelForCausalLM.from_pretrained(folder, trust_remote_code=bool(code))
-        vars(model).update(attributes)
-        return Sessions(model, None).namespace
+        return Sessions(model, None, label=label)
+
+    def namespace(code=None):
+        return sessions(code, "own").namespace
 
     with patch("transformers.dynamic_module_utils.HF_MODULES_CACHE", str(tmp_path)):
         assert namespace() != namespace("scale = 1") == namespace("scale = 1") != namespace("scale = 2")
-        assert namespace("pass", mode="plain") != namespace("pass", mode="negated")
+        assert (sessions().is_named, sessions("pass").is_named) == (True, False)

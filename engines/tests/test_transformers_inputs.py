@@ -7,7 +7,6 @@ from functools import partial, wraps
 from types import SimpleNamespace
 from unittest.mock import patch
 
-import numpy
 import pytest
 import torch
 from harness.models import TINY, WINDOWED
@@ -50,7 +49,7 @@ def hosts():
         closing(Layer(cluster.socket(0), TIMEOUT_S)) as here,
         closing(Layer(cluster.socket(1), TIMEOUT_S)) as there,
     ):
-        yield lambda model: (Sessions(model, here), Sessions(model, there))
+        yield lambda model, label=None: [Sessions(model, layer, label=label) for layer in (here, there)]
 
 
 def generate(model, tokens, cache=None, count=8, **options):
@@ -193,12 +192,12 @@ class Tuned(torch.nn.Linear):
 def test_another_adapter_meets_no_block_of_the_first(hosts):
     model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt("adapter", 100)
     (layer := model.model.layers[0].self_attn.v_proj).__class__ = Tuned
-    here, there = hosts(model)
+    here, there = hosts(model, "tuned")
     assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [0, 96]
 
     layer.disable_adapters = True
 
-    assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model, "tuned"))] == [0, 0, 96]
 
 
 def test_an_activated_lora_is_refused(hosts):
@@ -251,7 +250,7 @@ def by_name(layer, arguments, adapter_names):
 def test_a_restored_cache_is_refused_to_another_adapter(hosts, how):
     model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt(how, 100)
     (layer := model.model.layers[0].self_attn.v_proj).__class__ = Tuned
-    here, _ = hosts(model)
+    here, _ = hosts(model, "tuned")
     take_turn(here, tokens)
     turn = here.restore(None, tokens)
 
@@ -387,28 +386,20 @@ class Steered(Gemma3ForCausalLM):
 def test_a_hybrids_checkpoint_is_computed_by_its_own_forward(hosts):
     tokens = prompt("steered", 100)
 
-    assert [take_turn(it, tokens)[1] for it in hosts(Steered.from_pretrained(WINDOWED))] == [0, 96]
+    assert [take_turn(it, tokens)[1] for it in hosts(Steered.from_pretrained(WINDOWED), "steered")] == [0, 96]
 
 
 class Noting(Gemma3ForCausalLM):
     def forward(self, input_ids=None, attention_mask=None, position_ids=None, **options):
         if input_ids.shape[-1] > 64:
-            vars(self).setdefault(self.notes, []).append(input_ids.shape[-1])
+            self.longest = input_ids.shape[-1]
         return super().forward(input_ids, attention_mask, position_ids, **options)
-
-
-def test_a_collection_that_is_called_a_cache_ends_no_sharing(hosts):
-    model, tokens = Noting.from_pretrained(WINDOWED), prompt("memo", 100)
-    model.notes = "_cached"
-
-    assert [take_turn(it, tokens)[1] for it in hosts(model)] == [0, 96]
 
 
 def test_a_hybrid_that_changes_itself_during_a_restore_still_answers(hosts):
     model = Noting.from_pretrained(WINDOWED)
-    model.notes = "lengths"
 
-    assert take_turn(hosts(model)[-1], prompt("notes", 100))[1] == 0
+    assert take_turn(hosts(model, "noting")[-1], prompt("notes", 100))[1] == 0
 
 
 def test_a_hybrids_checkpoint_takes_no_graph_of_a_compiled_forward(hosts):
@@ -462,7 +453,7 @@ def test_a_model_whose_forward_does_not_name_the_mask_is_not_fed_its_prompt_twic
 
     tokens = prompt("twice", 100)
 
-    assert [take_turn(it, tokens)[1] for it in hosts(Unnamed.from_pretrained(folder))] == [0, 0]
+    assert [take_turn(it, tokens)[1] for it in hosts(Unnamed.from_pretrained(folder), "unnamed")] == [0, 0]
     assert "does not name attention_mask" in caplog.text
 
 
@@ -722,68 +713,21 @@ def test_the_step_that_our_loader_wraps_takes_its_arguments_by_keyword_as_load_a
         assert AutoModelForCausalLM.from_pretrained(TINY).lm_head.weight.equal(expected.lm_head.weight)
 
 
-class Shift(torch.nn.Module):
-    def __init__(self, by):
-        super().__init__()
-        self.by = torch.tensor(by)
-
-    def forward(self, states):
-        return states + self.by
-
-
-def test_a_layer_of_the_callers_is_known_by_its_attributes(hosts):
-    model, seen = small("llama"), []
-    for by in (1.0, 2.0, 1.0):
-        model.model.layers[0].mlp.act_fn = Shift(by)
-        seen.append(hosts(model)[0].namespace)
-
-    assert seen[0] == seen[2] != seen[1]
-
-
 class Own(LlamaForCausalLM):
-    pass
+    def forward(self, input_ids=None, attention_mask=None, position_ids=None, inputs_embeds=None, **options):
+        embeddings = self.steer.by(self.get_input_embeddings()(input_ids))
+        return super().forward(None, attention_mask, position_ids, inputs_embeds=embeddings, **options)
 
 
-@pytest.mark.parametrize(
-    "values",
-    [("add", "negate"), ([0], [1]), ({0}, {1}), ({"by": (torch.ones(2),)}, {"by": (torch.zeros(2),)})],
-    ids=["string", "list", "set", "nested"],
-)
-def test_a_class_of_the_callers_is_known_by_its_strings_and_collections(hosts, values, tmp_path):
-    (elsewhere := tmp_path / "elsewhere").symlink_to(TINY)
-    tokens, cached = prompt(str(values), 100), []
-    for value, folder in [(values[0], TINY), (values[1], TINY), (values[0], elsewhere)]:
-        model = Own.from_pretrained(folder)
-        model.steering = value
-        cached.append(take_turn(hosts(model)[0], tokens)[1])
-
-    assert cached == [0, 0, 96]
-
-
-def scaling(factor):
-    return lambda states: states * factor
-
-
-@pytest.mark.parametrize(
-    "values",
-    [
-        (torch.abs, torch.neg),
-        (torch.nn.functional.relu, torch.nn.functional.silu),
-        (lambda it: it + 1, lambda it: it - 1),
-        (scaling(2), scaling(3)),
-        (partial(torch.clamp, min=0), partial(torch.clamp, min=1)),
-        (numpy.ones(4), numpy.zeros(4)),
-    ],
-    ids=["builtin", "function", "lambda", "closure", "partial", "array"],
-)
-def test_a_class_of_the_callers_is_known_by_its_functions_and_arrays(hosts, values, request):
-    tokens, cached = prompt(request.node.name, 100), []
-    for value in (*values, values[0]):
+def test_a_model_with_a_class_of_the_callers_shares_only_under_a_label(hosts, caplog):
+    def cached(by, label):
         model = Own.from_pretrained(TINY)
-        model.steering = value
-        cached.append(take_turn(hosts(model)[0], tokens)[1])
+        model.steer = SimpleNamespace(by=by)
+        return take_turn(hosts(model, label)[0], prompt("own", 100))[1]
 
-    assert cached == [0, 0, 96]
+    assert [cached(by, None) for by in (torch.abs, torch.neg, torch.abs)] == [0, 0, 0]
+    assert "Own, so it shares nothing without a label" in caplog.text
+    assert [cached(by, by.__name__) for by in (torch.abs, torch.neg, torch.abs)] == [0, 0, 96]
 
 
 def test_the_hooks_by_which_transformers_records_states_end_no_sharing(hosts):

@@ -6,14 +6,13 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
-import torch
 import vllm.config
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.vllm_server import Vllm, connector
 from support import cluster_of, prompt, with_triton
 from tensorkeel.engines.checkout import checkout
-from tensorkeel.engines.vllm import follower, releases, settings, updates
+from tensorkeel.engines.vllm import follower, releases, settings
 from vllm import envs
 from vllm.v1.engine.core import EngineCore, EngineCoreProc
 from vllm.v1.request import Request
@@ -112,16 +111,3 @@ def test_an_engine_whose_caller_can_reach_the_model_needs_a_label(monkeypatch, k
     core.collective_rpc(method)
 
     assert ours.leave_shared_cache.called == (not is_plain and not label)
-
-
-def test_so_does_a_model_with_a_class_from_outside_the_libraries():
-    class Own(torch.nn.Identity):
-        pass
-
-    def foreign_code(layer):
-        worker = torch.nn.Module()
-        worker.get_model = lambda: torch.nn.Sequential(layer)
-        return updates.foreign_code(worker)
-
-    assert foreign_code(torch.nn.Identity()) is None
-    assert foreign_code(Own()).endswith(".Own")

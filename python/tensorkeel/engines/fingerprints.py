@@ -8,9 +8,9 @@ import json
 import logging
 import re
 import secrets
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache
 from types import FunctionType
 
@@ -19,7 +19,6 @@ import torch
 # A row has one sum, and so many rows take 64 MiB on the device while they are summed.
 _ROW_WORDS, _ROWS = 1 << 16, 64
 _WORD_BYTES = 4
-_SAMPLE_BYTES = 16
 _PIECE_BYTES, _RUN_BYTES = 16 << 20, 64 << 10
 _UNREADABLE = (RuntimeError, TypeError, NotImplementedError)
 
@@ -30,46 +29,23 @@ class Watch:
     """Notices changes of ``model`` that nobody announces.
 
     A write through ``.data``, or to a tensor made in inference mode, moves no address and no version counter.
-    So a look also reads the start of every row and the top of every column, and audits 16 MiB, other ones
-    each time. Only a write to a few elements within a row can escape it, until their turn in the audit.
+    So a look reads everything, which is as much memory as computing two tokens reads.
     It leaves out the tensors in whose names the pattern ``ignored`` is found.
     """
 
     def __init__(self, model: torch.nn.Module, *, ignored: str | None = None) -> None:
         self._model, self._ignored = model, ignored
-        self._outline: object = None
-        self._checksums: list[bytes] = []
-        self._next = 0
+        self._seen: object = None
         self.has_changed()
 
-    def has_changed(self, *, thorough: bool = False) -> bool:
-        """Whether it may have, since the last look. It has not if `digest_of` then gives what it gave.
-
-        A ``thorough`` look audits everything, which reads as much memory as computing two tokens does.
-        """
-        try:
+    def has_changed(self) -> bool:
+        """Whether it may have, since the last look. It has not if `digest_of` then gives what it gave."""
+        before, self._seen = self._seen, None
+        with suppress(*_UNREADABLE):
             tensors = _tensors(self._model, True, self._ignored)
-            filled = [it for it in tensors.values() if _is_filled(it)]
-            outline = [_place(self._model, *item) for item in tensors.items()], _sample(filled)
-            if outline == self._outline and self._passes_audit(filled, thorough):
-                return False
-            self._checksums = [_checksum(*piece) for piece in _pieces(filled)]
-            self._outline, self._next = outline, 0
-        except _UNREADABLE:
-            self._outline = None
-        return True
-
-    def _passes_audit(self, tensors: list[torch.Tensor], thorough: bool) -> bool:
-        pieces, read_bytes = _pieces(tensors), 0
-        for _ in pieces:
-            tensor, part = pieces[self._next]
-            if _checksum(tensor, part) != self._checksums[self._next]:
-                return False
-            self._next = (self._next + 1) % len(pieces)
-            read_bytes += part.stop - part.start
-            if read_bytes >= _PIECE_BYTES and not thorough:
-                break
-        return True
+            checksums = [_checksum(*piece) for piece in _pieces(filter(_is_filled, tensors.values()))]
+            self._seen = [_place(self._model, *item) for item in tensors.items()], checksums
+        return self._seen is None or self._seen != before
 
 
 def digest_of(model: torch.nn.Module, *, buffers: bool = False, ignored: str | None = None) -> str | None:
@@ -136,23 +112,7 @@ def _place(model: torch.nn.Module, name: str, tensor: torch.Tensor) -> object:
     return name, address, version, tensor.device, tensor.dtype, tensor.shape, tensor.stride()
 
 
-def _sample(tensors: list[torch.Tensor]) -> list[bytes]:
-    """Samples are hashed in batches, since each result makes the host wait for the device."""
-    batches: defaultdict[torch.device, list[torch.Tensor]] = defaultdict(list)
-    hashes, held_bytes = [], 0
-    for index, tensor in enumerate(tensors, 1):
-        data = tensor.detach()
-        parts = [data[..., : _SAMPLE_BYTES // data.itemsize], data[..., 0, :]] if data.dim() > 1 else [data]
-        batches[data.device] += map(_bytes_of, parts)
-        held_bytes += sum(part.nbytes for part in parts)
-        if held_bytes >= _PIECE_BYTES or index == len(tensors):
-            hashes += [_sums(torch.cat(batch)) for batch in batches.values()]
-            batches.clear()
-            held_bytes = 0
-    return hashes
-
-
-def _pieces(tensors: list[torch.Tensor]) -> list[tuple[torch.Tensor, slice]]:
+def _pieces(tensors: Iterable[torch.Tensor]) -> list[tuple[torch.Tensor, slice]]:
     return [
         (tensor, slice(start, min(start + _PIECE_BYTES, tensor.nbytes)))
         for tensor in tensors

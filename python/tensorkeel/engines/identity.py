@@ -8,6 +8,7 @@ import hashlib
 import json
 import os
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
@@ -27,6 +28,11 @@ LMCACHE_SPLIT = "##split-among-servers"
 """In place of that mark, it says that the engine's ranks are divided among several servers."""
 # Raise it when a release may have stored wrong blocks. Every adapter then misses its stored cache once.
 _GENERATION = 2
+# What their classes compute follows from a model's files and settings.
+_KNOWN_PACKAGES = frozenset(
+    {"abc", "accelerate", "builtins", "compressed_tensors", "peft", "sglang", "tensorkeel", "timm", "torch"}
+    | {"transformers", "vllm"}
+)
 _PROCESSOR_FILES = "*processor*.json"
 # Beside the configuration, these choose the shards, or decide what is computed from them.
 _SETTINGS_FILES = ("*.index*.json", "*quant*.json", "params.json", "*.py", _PROCESSOR_FILES)
@@ -161,6 +167,15 @@ def model_settings(config: dict[str, object]) -> dict[str, object]:
         for name, value in config.items()
         if name != "_name_or_path"
     }
+
+
+def foreign(code: Iterable[type | str]) -> str | None:
+    """The first of these classes or modules that is from outside the known libraries.
+
+    It may compute from anything in its process, or change the model. Only a label can stand for that.
+    """
+    names = (it if isinstance(it, str) else f"{it.__module__}.{it.__qualname__}" for it in code)
+    return next((it for it in names if it.partition(".")[0] not in _KNOWN_PACKAGES), None)
 
 
 def present(**settings: object) -> dict[str, object]:

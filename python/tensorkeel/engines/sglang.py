@@ -58,7 +58,7 @@ _FORMATS_FROM_THE_FOLDER = frozenset(
 
 
 class TensorkeelStorage(HiCacheStorage):
-    """Its options are ``socket``, ``timeout`` and ``weights``."""
+    """Its options are ``socket``, ``timeout``, ``weights`` and ``label``."""
 
     def __init__(self, config: Any, kwargs: Any = None) -> None:
         self._config = config
@@ -83,6 +83,13 @@ class TensorkeelStorage(HiCacheStorage):
         self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
         if flag := sglang_variations.record_of_each_token():
             logger.warning("tensorkeel: only computing a token tells what %s reports", flag)
+            self.clear()
+        updates = sglang_plugin.process.updates
+        foreign = identity.foreign([self._options.get("module_path", __name__)]) or (
+            updates and updates.foreign_code()
+        )
+        if foreign and not self._options.get("label"):
+            logger.warning('tensorkeel: an engine with the code of %s needs the option "label"', foreign)
             self.clear()
         self._namespace_in_use()
 
@@ -156,8 +163,6 @@ class TensorkeelStorage(HiCacheStorage):
         return results
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
-        if updates := sglang_plugin.process.updates:
-            updates.look()
         wanted, timeout = self._keys(keys), self._layer.timeout
 
         def count(cache: tk.Cache) -> int:
@@ -262,6 +267,7 @@ class TensorkeelStorage(HiCacheStorage):
         if weights != FIRST:
             # That name may also stand for hooks or experts, which stay as they were.
             name = identity.digest([name, weights]) if name else weights
+        variations |= identity.present(label=self._options.get("label"))
         return _namespace(self._config, self.mem_pool_host, name, self._parts, self._part, **variations)
 
     def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:

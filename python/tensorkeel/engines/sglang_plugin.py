@@ -4,7 +4,6 @@ SGLang loads this by itself.
 """
 
 import os
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
@@ -74,14 +73,8 @@ def register() -> None:
         f"{managers}.scheduler.Scheduler.handle_update_weight_version",
     ):
         HookRegistry.register(request, _after_update, HookType.AFTER)
-    HookRegistry.register(f"{updater}.release_memory_occupation", _around_release, HookType.AROUND)
     asking = f"{managers}.tokenizer_manager.TokenizerManager._wait_for_model_update_from_disk"
     HookRegistry.register(asking, _around_asking, HookType.AROUND)
-    controller = f"{managers}.cache_controller"
-    HookRegistry.register(f"{controller}.StorageOperation.__init__", _after_operation, HookType.AFTER)
-    HookRegistry.register(
-        f"{controller}.HiCacheController._page_backup_or_log", _before_write, HookType.BEFORE
-    )
     loader = "sglang.srt.model_loader.loader.DefaultModelLoader"
     HookRegistry.register(f"{loader}._get_weights_iterator", _around_reading, HookType.AROUND)
     HookRegistry.register(f"{loader}.load_model", _around_load, HookType.AROUND)
@@ -265,25 +258,6 @@ def _around_flush(flush: Callable[..., Any], manager: Any, request: Any, *outcom
         return flush(manager, request, *outcome)
     with settled(manager.scheduler):
         return flush(manager, request, *outcome)
-
-
-def _around_release(release: Callable[..., Any], *arguments: Any) -> Any:
-    if not process.updates:
-        return release(*arguments)
-    process.updates.look(time.monotonic())
-    process.updates.watch(False)
-    answer = release(*arguments)
-    process.updates.watch(True)
-    return answer
-
-
-def _after_operation(_: None, operation: Any, /, *__: Any, **___: Any) -> None:
-    operation.tensorkeel_made_at = time.monotonic()
-
-
-def _before_write(_: Any, operation: Any) -> None:
-    if process.updates and process.has_backend:
-        process.updates.look(operation.tensorkeel_made_at)
 
 
 def _after_update(answer: Any, /, *_: Any, **__: Any) -> Any:

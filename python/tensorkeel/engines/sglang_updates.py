@@ -8,8 +8,7 @@ process group before it computes again, and all look there before they load or s
 """
 
 import logging
-import threading
-import time
+from importlib.metadata import entry_points
 from typing import Any
 
 import torch
@@ -17,21 +16,18 @@ from sglang.srt.constants import GPU_MEMORY_TYPE_WEIGHTS
 from sglang.srt.distributed.communication_op import control_request_all_gather_object
 from sglang.srt.runtime_context import get_context, get_model, get_observability, get_parallel
 
-from tensorkeel.engines import sglang_plugin
-from tensorkeel.engines.fingerprints import Watch
+from tensorkeel.engines import identity, sglang_plugin
 from tensorkeel.engines.provenance import FIRST, Provenance
 from tensorkeel.engines.sglang_filling import sees_every_gap
 
 _UNKNOWN = "tensorkeel: the weights are unknown, so this engine does not use the shared cache"
 _WITHDRAWALS = "tensorkeel/withdrawals"
-# After a look at the weights, none begins for so many times as long as it took.
-_REST_PER_LOOK, _LONGEST_REST_S = 9, 1.0
 
 logger = logging.getLogger("tensorkeel")
 
 
 class Updates:
-    """Make it once ``scheduler`` has loaded its weights. Any thread may use `shared`, `look` and `show`."""
+    """Make it once ``scheduler`` has loaded its weights. Any thread may use `shared` and `show`."""
 
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
@@ -46,10 +42,6 @@ class Updates:
         self._store = torch.distributed.group.WORLD.get_group_store()
         self._withdrawals = 0
         """How many there had been when the ranks last compared their weights."""
-        self._looking = threading.Lock()
-        self._watch: Watch | None = Watch(self._model())
-        """`None` while the weights are being changed, or may have no memory."""
-        self._looked_at = self._rests_until = 0.0
         self._gauge = None
         if get_observability().enable_metrics:
             # Only now, since it reads on its import where SGLang gathers the metrics of its processes.
@@ -72,36 +64,13 @@ class Updates:
             process = sglang_plugin.process
             self._gauge.set(bool(self._shared) and not process.has_left and not process.is_unnamed)
 
-    def look(self, since: float | None = None) -> None:
-        """Ends the sharing if the weights have changed unannounced.
-
-        Pages that were computed by the time ``since`` need a look that began later. Others take the last.
-        """
-        if since is None and time.monotonic() < self._rests_until:
-            return
-        if since is not None and since < self._looked_at:
-            return
-        time.sleep(max(0.0, self._rests_until - time.monotonic()))
-        with self._looking:
-            if not (self._watch and (shared := self._shared)):
-                return
-            start = time.monotonic()
-            if self._watch.has_changed() and self._current() != shared:
-                self._withdraw()
-                self._share(None)
-                logger.warning(_UNKNOWN)
-            end = time.monotonic()
-            self._looked_at = start
-            self._rests_until = end + min(_REST_PER_LOOK * (end - start), _LONGEST_REST_S)
-
-    def watch(self, is_on: bool) -> None:
-        """Lets `look` read the weights, or waits for the look under way and allows no more."""
-        with self._looking:
-            self._watch = Watch(self._model()) if is_on and not self._is_offloaded() else None
+    def foreign_code(self) -> str | None:
+        """See `identity.foreign`."""
+        plugins = [it.module for it in entry_points(group="sglang.srt.plugins")]
+        return identity.foreign([*plugins, *map(type, self._model().modules())])
 
     def begin(self) -> None:
         """The weights are about to change."""
-        self.watch(False)
         self._left_at = self._shared, self._scheduler.forward_ct
         self._leave()
         self._withdraw()
@@ -114,7 +83,6 @@ class Updates:
 
     def end(self) -> None:
         """Every rank calls this after a request that may have changed the weights, whatever became of it."""
-        self.watch(True)
         weights, left_at, self._left_at = self._current(), self._left_at, None
         own = weights, self._store.add(_WITHDRAWALS, 0), left_at == (weights, self._scheduler.forward_ct)
         answers, counts, are_untouched = zip(*control_request_all_gather_object(own), strict=True)

@@ -2,6 +2,7 @@
 
 import hashlib
 import inspect
+import logging
 import re
 import threading
 from array import array
@@ -48,13 +49,21 @@ class Sessions:
 
     The namespace covers the parameters as they are now, which takes a second for each few gigabytes, unless
     ``weights`` names them. While they differ from that, nothing is restored or saved.
+    A model with a class from outside the libraries shares only with those of the same ``label``. By giving
+    one, you vouch that they compute the same from the same parameters and settings.
     """
 
     # `weights` names the weights, and so saves hashing them. Off because a name that outlives its contents
     # gives stale blocks (journal/engine-adapters.md). Set it if hashing the parameters takes too long, and
     # change it with the weights. The gain was not measured.
     def __init__(
-        self, model: Any, layer: Layer, *, block_tokens: int = 32, weights: str | None = None
+        self,
+        model: Any,
+        layer: Layer,
+        *,
+        block_tokens: int = 32,
+        weights: str | None = None,
+        label: str | None = None,
     ) -> None:
         self.model, self.layer, self.block_tokens = model, layer, block_tokens
         head = model.get_output_embeddings()  # It comes after all keys.
@@ -99,13 +108,20 @@ class Sessions:
             "buffers": _hash_buffers(model),
             "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
+        foreign = identity.foreign(map(type, model.modules()))
+        self.is_named = bool(label or not foreign)
+        if not self.is_named:
+            logging.getLogger("tensorkeel").warning(
+                "tensorkeel: this model has the class %s, so it shares nothing without a label",
+                foreign,
+            )
         self.namespace = identity.namespace(
             "transformers",
             weights or _hash_parameters(model),
             dtype=model.dtype,
             block_tokens=block_tokens,
             rank="0",
-            layout=layout,
+            layout=layout | identity.present(label=label),
             model=model.config.name_or_path,
         )
 
@@ -140,9 +156,9 @@ class Turn:
     ) -> None:
         self._sessions = sessions
         changes = sessions.rules.changes
-        changes.look(thorough=True)
+        changes.look()
         self._changes_seen = changes.count
-        self._is_shared = not changes.doubt() and sessions.rules.may_share(tokens)
+        self._is_shared = sessions.is_named and not changes.doubt() and sessions.rules.may_share(tokens)
         if self._is_shared:
             sessions.rules.forget_pictures()
         else:
@@ -205,7 +221,7 @@ class Turn:
         if not self._is_shared or sound < len(self._keys):
             return False
         changes = self._sessions.rules.changes
-        changes.look(thorough=True)
+        changes.look()
         if changes.doubt() or changes.count != self._changes_seen:
             return False
         # Nobody can resume from a block after a hybrid's checkpoint.

@@ -15,6 +15,7 @@ from vllm.logger import init_logger
 from vllm.v1.core.sched.interface import SchedulerInterface
 from vllm.v1.engine.core import EngineCore, EngineCoreProc
 
+from tensorkeel.engines import identity
 from tensorkeel.engines.vllm import loras, queues, releases, updates, variations
 from tensorkeel.engines.vllm.releases import Call
 
@@ -158,4 +159,5 @@ def _begin(worker: Any) -> str | None:
     worker.tensorkeel_weights = weights = updates.RankWeights(worker)
     for connector in ours(get_kv_transfer_group()):
         connector.follow_rank(weights)
-    return updates.foreign_code(worker)
+    foreign = identity.foreign([*type(worker).__mro__, *map(type, worker.get_model().modules())])
+    return foreign and f"it has the class {foreign}"

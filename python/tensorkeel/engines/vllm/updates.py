@@ -18,7 +18,6 @@ from tensorkeel.engines.vllm import loras, releases, reloads, variations
 from tensorkeel.engines.vllm.witnesses import Tensors, Witnesses
 
 _REMEMBERED, _MAX_LOGGED = 64, 8
-_LIBRARIES = frozenset({"compressed_tensors", "timm", "torch", "transformers", "vllm"})
 _LOSSY = (
     "tensorkeel: after vLLM's reload, %s. THIS ENGINE MAY NOT ANSWER AS THE NEW VERSION DOES, and does not "
     "use the shared cache. Restart it with that version."
@@ -181,13 +180,6 @@ def news_in(worker: Any, reads: bool) -> News:
     """`RankWeights.news`, for the scheduler's process to call."""
     weights: RankWeights = worker.tensorkeel_weights
     return weights.news(reads)
-
-
-def foreign_code(worker: Any) -> str | None:
-    """Says which class of the worker or its model may compute, or change, what no file or setting tells."""
-    kinds = [*type(worker).__mro__, *map(type, worker.get_model().modules())]
-    foreign = (it for it in kinds if it.__module__.partition(".")[0] not in {*_LIBRARIES, "abc", "builtins"})
-    return next((f"it has the class {it.__module__}.{it.__qualname__}" for it in foreign), None)
 
 
 def _is_as_at_the_start(
