@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import tensorkeel as tk
 
-from harness.process import TIMEOUT_S, Server, free_port, until
+from harness.process import Server, free_port, until
 
 BLOCK_TOKENS = 32
 MAMBA_FLAGS = ["--enable-prefix-caching", "--max-num-batched-tokens", 32, "--max-num-seqs", 4]
@@ -28,9 +28,9 @@ class Answer(NamedTuple):
 def connector(
     name: str = "TensorkeelConnector", module: str | None = None, role: str = "kv_both", **options: object
 ) -> list[str]:
-    """The flag for a connector. A busy machine must not turn a hit into a miss, hence the timeout."""
+    """The flag for a connector."""
     config = {"kv_connector": name, "kv_role": role, "kv_connector_module_path": module}
-    config["kv_connector_extra_config"] = {"timeout": TIMEOUT_S / 3, **options}
+    config["kv_connector_extra_config"] = options
     return ["--kv-transfer-config", json.dumps(config)]
 
 

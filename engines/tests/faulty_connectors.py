@@ -19,10 +19,11 @@ class Failing(TensorkeelConnector):
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         pages = self._worker._pages
-        load = pages.load
 
-        def load_garbage(group, blocks, ids, after):
-            load(group, [torch.randn(len(block.data) // 4).view(torch.uint8) for block in blocks], ids, after)
+        def load_garbage(group, blocks, ids, *rest):
+            for view in pages._groups[group]:
+                like = view[ids]
+                view[ids] = torch.randn(like.nbytes // 4).view(like.dtype).view(like.shape)
             raise OSError("the load failed")
 
         pages.load = load_garbage
@@ -102,8 +103,8 @@ class Watched(TensorkeelConnector):
             current.lacking = len(order.pages)
             transfer(order, held, after)
 
-        def load_and_log(group, blocks, ids, after):
-            load(group, blocks, ids, after)
+        def load_and_log(group, blocks, ids, *rest):
+            load(group, blocks, ids, *rest)
             current.lacking = max(0, current.lacking - len(blocks))
             sys.stderr.write(f"copied {len(blocks)} blocks, and {current.lacking} are to come\n")
 
@@ -185,7 +186,7 @@ class CountedAfar(Counted):
 
 
 class Steered(TensorkeelConnector):
-    """Goes by requests' names, and offers blocks as if they were still on their way.
+    """Goes by requests' names.
 
     The first load of a "hold" waits for a reset, or until a "release" runs. That of a "fail" then fails.
     """
@@ -198,10 +199,7 @@ class Steered(TensorkeelConnector):
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         worker, self._gates = self._worker, {}
-        find, load = worker._find, worker._load
-
-        def find_unpinned(stay, order, prefix, tell):
-            find(stay, order, prefix, lambda found: tell(found._replace(is_pinned=order.pinned_only)))
+        load = worker._load
 
         def load_when_let(order, held, after):
             if "hold" in order.request_id and order.request_id not in self._gates:
@@ -213,7 +211,7 @@ class Steered(TensorkeelConnector):
             load(order, held, after)
             sys.stderr.write("ended a load\n")
 
-        worker._find, worker._load = find_unpinned, load_when_let
+        worker._load = load_when_let
 
     def start_load_kv(self, forward_context, **options):
         if self._get_connector_metadata().releases:

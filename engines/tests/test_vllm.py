@@ -95,6 +95,35 @@ def test_the_connector_counts_its_loads_and_saves(site):
     assert site.second.metric("tensorkeel_lookup_seconds_total") > 0
 
 
+def test_the_blocks_of_a_short_request_are_saved_together(site):
+    before = len(calls(site.first, "put"))
+
+    site.first.generate(prompt("gathered"), tokens=100)
+    site.first.forget()
+
+    assert [len(put.keys) for put in calls(site.first, "put")[before:]] == [23]
+
+
+def test_siblings_load_their_prefix_once(site):
+    prefix, before = prompt("task", WHOLE), site.second.metric("tensorkeel_loaded_tokens_total")
+    prompts = [prefix + prompt(f"sample {index}", 20) for index in range(30)]
+    site.first.generate([*prefix, 100], tokens=1)
+    site.first.forget()
+
+    def answers(engine):
+        body = {
+            "model": "model",
+            "prompt": prompts,
+            "max_tokens": 2,
+            "temperature": 0,
+            "return_token_ids": True,
+        }
+        return [it["token_ids"] for it in engine.call("/v1/completions", body)["choices"]]
+
+    assert answers(site.second) == answers(site.cold)
+    assert site.second.metric("tensorkeel_loaded_tokens_total") - before == WHOLE
+
+
 def test_explain_names_the_model_and_the_setting_that_keeps_its_engines_apart(site):
     for engine in (site.first, site.retrained):
         engine.generate(prompt("explained"), tokens=1)

@@ -140,7 +140,7 @@ def test_weights_that_are_not_those_of_the_folder_must_be_named(load_format):
 def test_a_length_that_was_fitted_to_the_memory_is_not_taken_for_one_that_was_given(monkeypatch):
     from vllm.config import ModelConfig
 
-    monkeypatch.setattr(layout, "iter_layer_specs", lambda _: [SimpleNamespace(block_size=32)])
+    monkeypatch.setattr(layout.releases, "specs_of", lambda _: [SimpleNamespace(block_size=32)])
     config, caches = (
         MagicMock(speculative_config=None),
         MagicMock(kv_cache_groups=[MagicMock()], kv_tp_replicas=1),

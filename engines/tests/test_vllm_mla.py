@@ -3,7 +3,9 @@
 Without AMX, vLLM's kernel for the CPU gives other tokens after any hit. So this compares the pages' bytes.
 """
 
+import os
 import re
+from pathlib import Path
 
 import pytest
 from harness.models import MLA
@@ -24,12 +26,12 @@ def site():
         cluster_of(2) as cluster,
         running(*(Vllm(MLA, cluster.socket(host), flags) for host in (0, 1))) as engines,
     ):
-        yield [cluster.connect(host) for host in (0, 1)], engines
+        yield [cluster.connect(host) for host in (0, 1)], engines, cluster.pid(0)
 
 
 @pytest.mark.parametrize("session", [None, "chat"])
 def test_two_ranks_store_one_copy_and_two_others_both_load_it(site, session):
-    (here, there), (first, second) = site
+    (here, there), (first, second), _ = site
     tokens = prompt(f"mla {session}", BLOCKS * 16 + 5)
     stored, fetched = here.status()["blocks"], there.status()["fetched_bytes"]
 
@@ -43,6 +45,24 @@ def test_two_ranks_store_one_copy_and_two_others_both_load_it(site, session):
     assert len(set(computed)) == BLOCKS
     assert digests(first, 1, "computed") == computed
     assert digests(second, 0, "loaded") == digests(second, 1, "loaded") == computed
+
+
+@pytest.mark.parametrize("position", range(0, BLOCKS, 3))
+def test_a_rotten_block_fails_the_load_of_both_whichever_checks_it(site, position):
+    (client, _), (engine, _), node = site
+    tokens, name = prompt(f"rot {position}", BLOCKS * 16 + 5), f"rot {position}"
+    failures = engine.log.count("a transfer failed")
+    engine.generate(tokens, name, 1)
+    engine.forget()
+    block = bytes(client.cache(engine.namespaces[0]).read(name)[position].data)
+    arena = next(
+        it for it in Path(f"/proc/{node}/fd").iterdir() if "tensorkeel-arena" in os.path.realpath(it)
+    )
+    with arena.open("r+b", 0) as file:
+        os.pwrite(file.fileno(), bytes([block[0] ^ 1]), file.read().index(block))
+
+    assert engine.generate(tokens, name, 1).cached_tokens <= position * 16
+    assert engine.log.count("a transfer failed") > failures
 
 
 def digests(engine, rank, what):

@@ -22,7 +22,7 @@ def site(request):
     # Blocks arrive chunk by chunk, and these short prompts must have several.
     model, arguments = request.param, ["--spare-copies=never", "--chunk-size=512KiB"]
     rate = "3MiB" if model == TINY else "1536KiB"
-    watched = [*FLAGS, *connector("Watched", "faulty_connectors")]
+    watched = [*FLAGS, *connector("Watched", "faulty_connectors", timeout=100)]
     with (
         tk.LocalCluster(4, "512MiB", link_rate=rate, metadata_members=1, node_args=arguments) as cluster,
         running(
@@ -103,6 +103,22 @@ def test_blocks_that_were_promised_and_never_arrive_are_computed(site, session, 
     again = site.second.generate(tokens, session)
     assert again.tokens == expected
     assert victim == 1 or again.cached_tokens == CACHED
+
+
+def test_sessions_that_land_at_once_all_hit(site):
+    if not site.is_dense:
+        pytest.skip("one model is enough")
+    names = [f"burst {index}" for index in range(28)]
+
+    def crowd(engine):
+        with ThreadPoolExecutor(len(names)) as pool:
+            answers = list(pool.map(lambda name: engine.generate(prompt(name, 400), name, 1), names))
+        engine.forget()
+        return [(answer.tokens, answer.cached_tokens) for answer in answers]
+
+    expected = [(tokens, 384) for tokens, _ in crowd(site.first)]
+
+    assert crowd(site.second) == expected
 
 
 def test_a_crowd_whose_source_dies_half_way_gets_the_right_tokens_and_saves_the_right_blocks(site):

@@ -5,6 +5,7 @@ from unittest.mock import MagicMock
 
 import pytest
 from tensorkeel.engines.vllm import connector, scheduler
+from tensorkeel.engines.vllm.messages import Checked, Found, Reports
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.outputs import KVConnectorOutput
@@ -63,16 +64,70 @@ def test_requests_that_wait_for_a_prefiller_leave_room_for_others():
     assert any(find.handed_over for find in finds)
 
 
-@pytest.mark.parametrize("params", [None, DECODE], ids=["ordinary", "decode"])
-def test_a_request_whose_find_cannot_begin_within_the_timeout_is_computed(clock, params):
-    engine, crowd = connect(), [request(f"request {index}", params) for index in range(96)]
+def hear(engine, reports=None, **ends):
+    engine.update_connector_output(KVConnectorOutput(kv_connector_worker_meta=reports, **ends))
+
+
+@pytest.mark.parametrize("blocks", [0, 1], ids=["in vain", "slowly"])
+def test_requests_wait_for_their_finds_to_begin_unless_one_ahead_has_stalled(clock, blocks):
+    engine, crowd = connect(), [request(f"request {index}") for index in range(96)]
+    _, finds = step(engine, crowd)
+    clock.now += 10 * TIMEOUT_S
+    assert step(engine, crowd) == ([None] * 96, [])
+
+    hear(engine, Reports([Found(finds[0].ticket, blocks, blocks, True)]))
+
+    assert step(engine, crowd)[0] == [32 * blocks] + [None] * 23 + [None if blocks else 0] * 72
+
+
+def test_a_decoder_that_has_had_no_place_within_the_timeout_stops_waiting_for_its_prefiller(clock):
+    engine, crowd = connect(), [request(f"request {index}", DECODE) for index in range(96)]
     assert step(engine, crowd)[0] == [None] * 96
 
     clock.now += TIMEOUT_S + 1
-    answers, finds = step(engine, crowd)
 
-    assert answers == [None] * 16 + [0] * 80
-    assert not any(find.handed_over for find in finds)
+    assert [find.handed_over for find in step(engine, crowd)[1]] == [False] * 16
+
+
+def test_a_request_that_needs_no_fetch_waits_for_none():
+    engine, crowd, new = connect(), [request(f"request {index}") for index in range(24)], request("new")
+    _, finds = step(engine, crowd)
+    hear(engine, Reports([Found(it.ticket, 0, 0, True, must_fetch=True) for it in finds if not it.may_fetch]))
+
+    _, [find] = step(engine, [*crowd, new])
+    hear(engine, Reports([Found(find.ticket, 0, 0, True)]))
+
+    assert step(engine, [*crowd, new]) == ([None] * 24 + [0], [])
+
+
+@pytest.mark.parametrize(("common", "blocks", "waits"), [(9, 10, True), (2, 10, False), (2, 2, False)])
+def test_a_request_waits_for_anothers_load_only_if_that_is_mostly_its_own(common, blocks, waits):
+    engine, first, second = connect(), request("first"), request("second")
+    first.block_hashes = [b"%d" % at for at in range(10)]
+    second.block_hashes = [*first.block_hashes[:common], *[b"own"] * (blocks - common)]
+    _, finds = step(engine, [first, second])
+    hear(engine, Reports([Found(it.ticket, len(it.keys), len(it.keys), True) for it in finds]))
+    step(engine, [first])
+    engine._scheduler.allocated(first, [list(range(10))], 320)
+
+    assert step(engine, [second])[0] == [None if waits else 32 * blocks]
+    hear(engine, finished_recving={"first"})
+    assert step(engine, [second])[0] == [32 * blocks]
+
+
+@pytest.mark.parametrize("places", [(7, 7), (7, 8)])
+def test_a_load_that_ranks_have_checked_in_shares_fails_unless_they_have_read_the_same_copy(places):
+    engine, one = connect(ranks=2), request("one")
+    engine._follower = MagicMock()
+    _, [find] = step(engine, [one])
+    hear(engine, Reports([Found(find.ticket, 1, 1, True)] * 2))
+    assert step(engine, [one])[0] == [32]
+    engine._scheduler.allocated(one, [[5, 6]], 32)
+
+    hear(engine, Reports(checked=[Checked("one", "host", it) for it in places]), finished_recving={"one"})
+
+    failed = [call.args for call in engine._follower.scheduler._handle_failed_recving.mock_calls]
+    assert failed == ([] if places == (7, 7) else [({"one"},)])
 
 
 def test_ranks_that_each_have_a_scheduler_are_refused():
@@ -85,7 +140,7 @@ def test_ranks_that_each_have_a_scheduler_are_refused():
 @pytest.mark.parametrize("order", [("sending", "recving"), ("recving", "sending")])
 def test_only_the_end_of_our_load_frees_the_pages_of_a_request_that_ended_during_it(order):
     engine, loading, computing = connect(), MagicMock(request_id="loading"), MagicMock(request_id="computing")
-    engine._scheduler = MagicMock()
+    engine._scheduler = MagicMock(**{"end_loads.return_value": set()})
 
     def freed_by(report, names):
         output = KVConnectorOutput(**{f"finished_{report}": set(names)})

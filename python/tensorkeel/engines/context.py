@@ -25,6 +25,7 @@ class Context:
     It goes on by those keys where the session ends, and while the session's shard has no quorum.
     A name that no session can have counts as none, since an engine's clients choose it.
     Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
+    Unless it ``fetches``, it finds only what this host has.
     """
 
     def __init__(
@@ -35,16 +36,19 @@ class Context:
         session: str | None,
         *,
         writes: bool = True,
+        fetches: bool = True,
     ) -> None:
         self.stored = 0
         """How many blocks from the start need not be saved."""
+        self.was_shed = False
+        """Whether the last stream has left out blocks that may exist."""
+        self._fetches = fetches
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
         self._name, self._writes = session, writes
         self._turn: tk.Turn | None = None
         self._keys = tk.Keys()
         self._saved_keys: list[bytes] = []
         """They follow the others."""
-        self._is_shed = False
 
     @property
     def session(self) -> tuple[str, str] | None:
@@ -64,7 +68,7 @@ class Context:
 
     def stream(self, keys: Sequence[bytes]) -> Iterator[Batch]:
         """The longest prefix of ``keys``, as it arrives. A fault ends it. Save only after its end."""
-        self._keys, self.stored, self._is_shed = tk.Keys(keys), 0, False
+        self._keys, self.stored, self.was_shed = tk.Keys(keys), 0, False
         self._saved_keys = []
         if self._name is not None and self._writes:
             self._turn = self._layer.attempt(self._namespace, self._open)
@@ -78,8 +82,9 @@ class Context:
         batches = iter(self._layer.attempt(self._namespace, self._begin) or ())
         while (blocks := self._layer.attempt(self._namespace, lambda _: next(batches, None))) is not None:
             if blocks.shed:
-                self._layer.note_shed()
-                self._is_shed = self._turn is None
+                self.was_shed = True
+                if self._fetches:
+                    self._layer.note_shed()
             batch = Batch(self._take(blocks, len(blocks)), is_last=not blocks.arriving)
             yield batch
             if batch.is_last or len(batch.blocks) < len(blocks):
@@ -115,7 +120,8 @@ class Context:
         Keys that were shed may have their versions, so putting them would add load and store nothing.
         """
         usable = self._layer.arena is not None and (self._name is None or self._turn is not None)
-        return self._writes and usable and not self._is_shed and position <= self.stored
+        is_shed = self.was_shed and self._turn is None
+        return self._writes and usable and not is_shed and position <= self.stored
 
     def save(self, position: int, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> bool:
         """Stores the blocks from ``position`` on. Whatever followed there in the session is dropped."""
@@ -159,8 +165,8 @@ class Context:
     def checkpoint(self, position: int, keys: list[bytes], *, may_be_state: bool) -> list[tk.Block] | None:
         """All of the checkpoint with these keys, which follows so many blocks of the last stream."""
         for wanted in self._ways_to(position, keys, may_be_state):
-            resolve = partial(tk.Cache.resolve, keys=wanted, timeout=self._layer.timeout)
-            if (found := self._layer.attempt(self._namespace, resolve)) and len(found) == len(wanted):
+            found = self._layer.attempt(self._namespace, partial(self._gather, wanted))
+            if found and len(found) == len(wanted):
                 return found[-len(keys) :]
         return None
 
@@ -180,18 +186,26 @@ class Context:
 
     def _begin(self, cache: tk.Cache) -> Iterable[tk.Blocks]:
         keys, timeout = self._keys[self.stored :], self._layer.timeout
-        return (self._turn or cache).stream(keys, timeout=timeout).batches() if keys else ()
+        return (self._turn or self._limited(cache)).stream(keys, timeout=timeout).batches() if keys else ()
+
+    def _gather(self, keys: Sequence[bytes], cache: tk.Cache) -> Joined:
+        """By a stream, which waits its turn on the link."""
+        batches = cache.stream(keys, timeout=self._layer.timeout).batches()
+        return Joined((blocks, range(len(blocks))) for blocks in batches)
+
+    def _limited(self, cache: tk.Cache) -> tk.Cache:
+        return cache if self._fetches else cache.with_fetch_limit(tk.FetchLimit(max=0))
 
     def _open(self, cache: tk.Cache) -> tk.Turn | None:
         try:
-            return cache.turn(str(self._name), timeout=self._layer.timeout)
+            return self._limited(cache).turn(str(self._name), timeout=self._layer.timeout)
         except ValueError:
             self._name = None
             return None
 
     def _read(self, cache: tk.Cache) -> tk.Blocks | None:
         try:
-            return cache.read(str(self._name), timeout=self._layer.timeout)
+            return self._limited(cache).read(str(self._name), timeout=self._layer.timeout)
         except tk.Miss:
             return None
         except ValueError:

@@ -29,7 +29,7 @@ from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
 from tensorkeel.engines.vllm.scheduler import NAMESPACE_PARAM, Scheduler
 from tensorkeel.engines.vllm.updates import Held, RankWeights, Standing, name_of
-from tensorkeel.engines.vllm.worker import Worker
+from tensorkeel.engines.vllm.worker import Peers, Worker
 
 # Only loggers under vLLM's name show in its log.
 logger = init_logger("vllm.tensorkeel")
@@ -172,14 +172,17 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.orders(scheduler_output.num_scheduled_tokens)
 
     def update_connector_output(self, connector_output: Any) -> None:
-        if failed := getattr(connector_output, "failed_recving", None):
-            self._scheduler.count("tensorkeel_failed_loads", len(failed & self._loading))
-        self._loading -= connector_output.finished_recving or set()
+        if reports := connector_output.kv_connector_worker_meta:
+            self._scheduler.hear(reports)
+        ended, failed = connector_output.finished_recving or set(), connector_output.failed_recving
+        if (unchecked := self._scheduler.end_loads(ended)) and self._follower:
+            self._follower.scheduler._handle_failed_recving(unchecked)
+        if failed := (failed | unchecked) & self._loading:
+            self._scheduler.count("tensorkeel_failed_loads", len(failed))
+        self._loading -= ended
         if sent := connector_output.finished_sending:
             # LMCache reports each request that has ended. vLLM would give away pages that we still write to.
             connector_output.finished_sending = sent - self._aborted.keys()
-        if reports := connector_output.kv_connector_worker_meta:
-            self._scheduler.hear(reports)
 
     def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, Any] | None]:
         """After a prefill for another engine, the answer tells that one whether to wait for the blocks."""
@@ -300,8 +303,17 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             )
             layer.close()
         writes = transfer.is_kv_producer and rank % self._kv_cache_config.kv_tp_replicas == 0
+        own = members[rank % len(members)]
+        alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
+        peers = Peers(alike[0], (alike.index(own.name), len(alike)))
         self._worker = Worker(
-            layer, namespace, self._groups, pages, writes, lambda: layout.processor(config) == processor
+            layer,
+            namespace,
+            self._groups,
+            pages,
+            writes,
+            lambda: layout.processor(config) == processor,
+            peers,
         )
         record_bytes = pages.block_bytes[self._groups.full] * part.ranks
         self._greeting = Greeting(namespace if weights else None, self._worker.line.address, record_bytes)

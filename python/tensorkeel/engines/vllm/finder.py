@@ -22,13 +22,11 @@ _SHORT_FETCH_S = 0.005
 
 
 class Offer(NamedTuple):
-    """How many blocks a request can load."""
+    """How many blocks a request can load. Some may still be on their way."""
 
     blocks: int
     stored: int
     """How many need not be saved."""
-    is_pinned: bool
-    """Otherwise some are still on their way."""
 
 
 class Finder:
@@ -46,7 +44,9 @@ class Finder:
         """For one request."""
         block_bytes = self._block_bytes[self._groups.full]
         namespace = tenants.namespace_of(order.tenant, self._namespace)
-        return Context(self._layer, namespace, block_bytes, order.session, writes=writes)
+        return Context(
+            self._layer, namespace, block_bytes, order.session, writes=writes, fetches=order.may_fetch
+        )
 
     def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
@@ -59,11 +59,15 @@ class Finder:
                 awaited = Joined()
             prefix.extend(max(awaited, context.gather(order.keys), key=len))
         else:
-            may_offer, start = not order.pinned_only, time.monotonic()
+            may_offer, start = not order.is_retry, time.monotonic()
             batches = context.stream(order.keys)
             for batch in batches:
                 prefix.extend(batch.blocks)
-                if not may_offer or batch.is_last or time.monotonic() < start + _SHORT_FETCH_S:
+                if (
+                    not (may_offer and order.may_fetch)
+                    or batch.is_last
+                    or time.monotonic() < start + _SHORT_FETCH_S
+                ):
                     continue
                 may_offer = False
                 if offer := self._early_offer(context, order, len(prefix.blocks)):
@@ -77,7 +81,7 @@ class Finder:
             blocks, prefix.checkpoint = nearest(
                 blocks, self._layer.timeout, partial(self._checkpoint, context, order.keys, blocks)
             )
-        yield Offer(blocks, context.stored, is_pinned=True)
+        yield Offer(blocks, context.stored)
 
     def _early_offer(self, context: Context, order: Find, held: int) -> Offer | None:
         """What can be expected, if that is more than what is held."""
@@ -91,7 +95,7 @@ class Finder:
 
         most = min(expected, order.usable)
         blocks, _ = nearest(most, timeout, has_checkpoint)
-        return Offer(blocks, expected, is_pinned=False) if blocks > held else None
+        return Offer(blocks, expected) if blocks > held else None
 
     def _await_prefill(self, order: Find, ended: Event) -> Joined:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""
@@ -117,7 +121,7 @@ class Finder:
         if found is None:
             return None
         pages = self._groups.by_group(blocks, found)
-        fits = all(len(page.data) == self._block_bytes[group] for group in pages for page in pages[group])
+        fits = all(page.nbytes == self._block_bytes[group] for group in pages for page in pages[group])
         return pages if fits else None
 
 

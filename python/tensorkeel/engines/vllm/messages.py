@@ -26,8 +26,8 @@ class Find(NamedTuple):
     """How many blocks the request could load at most."""
     handed_over: bool
     """Whether another engine is computing or saving those, so that they are worth waiting for."""
-    pinned_only: bool
-    """Whether to answer only once the blocks are all here."""
+    is_retry: bool
+    """After a failed load. It is answered once all blocks are here, and each rank checks them all."""
     has_media: bool = False
     """Whether the prompt has a picture or a sound."""
     lora: tuple[str, str] | None = None
@@ -35,6 +35,8 @@ class Find(NamedTuple):
     tenant: str | None = None
     prefilled: int | None = None
     """After how many blocks a prefiller stores the prompt's checkpoint."""
+    may_fetch: bool = True
+    """Otherwise it takes only what this host has."""
 
 
 class Load(NamedTuple):
@@ -46,6 +48,7 @@ class Load(NamedTuple):
     pages: list[int]
     checkpoint: dict[int, list[int]]
     """By group, where the last pages of the checkpoint go."""
+    is_retry: bool = False
 
 
 class Save(NamedTuple):
@@ -84,8 +87,16 @@ class Found(NamedTuple):
     held: int
     stored: int
     can_save: bool
-    is_pinned: bool
-    """Otherwise some of the blocks are still on their way, and the load fails if they do not arrive."""
+    must_fetch: bool = False
+    """Whether there is more, which the find was not to fetch."""
+
+
+class Checked(NamedTuple):
+    """A worker has checked only its share of a load. That is sound if its ``peers`` read the same places."""
+
+    request_id: str
+    peers: str
+    places: int
 
 
 class Saved(NamedTuple):
@@ -114,6 +125,7 @@ class Reports(KVConnectorWorkerMetadata):
 
     found: list[Found] = field(default_factory=list)
     saved: list[Saved] = field(default_factory=list)
+    checked: list[Checked] = field(default_factory=list)
 
     def aggregate(self, other: Self) -> "Reports":
-        return Reports(self.found + other.found, self.saved + other.saved)
+        return Reports(self.found + other.found, self.saved + other.saved, self.checked + other.checked)

@@ -5,6 +5,7 @@ and vLLM asks again. It is then promised only what is pinned. Loads are asynchro
 on pages that are not there yet, and nothing that was computed from a failed load can be saved.
 """
 
+import math
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -25,6 +26,8 @@ from tensorkeel.engines.vllm.rounds import Rounds
 
 # vLLM asks about its whole queue, and whatever is found stays pinned until its request is scheduled.
 MAX_WAITING_WITH_PINS = 16
+# So many more may look at what this host has. Those that need no fetch then wait for none.
+_MAX_LOOKING = 8
 # Requests that are only queued leave room for those that vLLM asks about, such as one that was preempted.
 _MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
 # So do requests that wait for a prefiller, which may be dead.
@@ -43,15 +46,33 @@ class _Stay:
     request: Any
     preemptions: int
     handed_over: bool
+    is_retry: bool
+    may_fetch: bool
+    began: float
     answers: list[Found] = field(default_factory=list)
-    began: float = field(default_factory=time.monotonic)
     first_to_load: int = 0
+    leader: "_Loading | None" = None
+    """The one load of the same blocks that it waits for, or has waited for."""
     has_run: bool = False
     saved: int = 0
     """Blocks from the start that are stored or on their way."""
     checkpointed: int = 0
     """After how many blocks its latest checkpoint is, stored or on its way."""
     lost_a_save: bool = False
+
+
+@dataclass
+class _Loading:
+    keys: dict[int, bytes]
+    """By their positions."""
+    places: dict[str, set[int]] = field(default_factory=dict)
+    """See `Checked`."""
+    has_ended: bool = False
+
+    def is_mostly(self, keys: list[bytes], first: int, end: int) -> bool:
+        """Whether the two loads have half of the longer in common. Less is not worth a wait."""
+        middle = first + max(end - first, len(self.keys)) // 2
+        return middle < end and self.keys.get(middle) == keys[middle]
 
 
 @dataclass
@@ -80,6 +101,10 @@ class Scheduler:
         self._tickets, self._save_numbers = count(), count()
         self._queued: dict[str, Any] = {}
         self._turned_away: dict[str, float] = {}
+        self._must_fetch: set[str] = set()
+        self._stalled_at = -math.inf
+        """When a find has last waited in vain."""
+        self._loading: dict[str, _Loading] = {}
         self._adapters: dict[str, loras.Use] = {}
         """Of all requests with pages. Even one that shares nothing leaves those in vLLM's own cache."""
         self._stays: dict[str, _Stay] = {}
@@ -125,17 +150,20 @@ class Scheduler:
         if not self.may_share(request):
             return 0
         stay = self._stays.get(request.request_id)
-        if stay is None or stay.preemptions != request.num_preemptions:
-            tokens, earlier = self._begin_in_time(request), stay
+        is_current = stay is not None and stay.preemptions == request.num_preemptions
+        if not (stay and is_current and stay.ticket in self._waiting):
+            # If it is current, it is back because its load failed.
+            if stay and is_current and stay.is_retry:
+                return 0
+            tokens, earlier = self._begin_in_time(request, is_retry=is_current), stay
             if (stay := self._stays.get(request.request_id)) is None or stay is earlier:
                 return tokens
-        if stay.ticket not in self._waiting:
-            # It is back because its load failed.
-            if all(answer.is_pinned for answer in stay.answers):
-                return 0
-            return self._begin_in_time(request, pinned_only=True)
         self._await_answers(stay)
         if len(stay.answers) < self._workers:
+            return None
+        if any(answer.must_fetch for answer in stay.answers):
+            self._end_stay(request.request_id)
+            self._must_fetch.add(request.request_id)
             return None
         stay.saved = min(answer.stored for answer in stay.answers)
         stay.first_to_load = computed_tokens // self._block_tokens
@@ -144,7 +172,12 @@ class Scheduler:
         blocks = stay.checkpointed = 0 if self._groups.reach and len(held) > 1 else min(held)
         if request.session_id and 0 < blocks == self._groups.last_checkpoint(request.num_prompt_tokens):
             stay.checkpointed -= 1  # It may be another session's, and this one must end with its own.
-        return max(0, blocks - stay.first_to_load) * self._block_tokens
+        if blocks <= (first := stay.first_to_load):
+            return 0
+        # vLLM shares loaded pages only once their load has ended. Siblings then need no copy of their own.
+        alike = (it for it in self._loading.values() if it.is_mostly(request.block_hashes, first, blocks))
+        stay.leader = stay.leader or next(alike, None)
+        return None if _follows(stay) else (blocks - first) * self._block_tokens
 
     def allocated(self, request: Any, pages: Sequence[list[int]], external_tokens: int) -> None:
         """vLLM has made room for the request, and expects ``external_tokens`` to be loaded."""
@@ -152,6 +185,7 @@ class Scheduler:
             self._adapters[request.request_id] = loras.use_of(request.lora_request)
         self._queued.pop(request.request_id, None)
         self._turned_away.pop(request.request_id, None)
+        self._must_fetch.discard(request.request_id)
         stay = self._stays.get(request.request_id)
         if stay is None or self._waiting.pop(stay.ticket, None) is None:
             return
@@ -162,9 +196,22 @@ class Scheduler:
             group: pages[group][max(first, positions.start) : end]
             for group, positions in self._groups.checkpoint(end).items()
         }
-        load = Load(stay.ticket, request.request_id, first, pages[self._groups.full][first:end], checkpoint)
-        self._orders.loads.append(load)
+        full = pages[self._groups.full][first:end]
+        self._orders.loads.append(
+            Load(stay.ticket, request.request_id, first, full, checkpoint, stay.is_retry)
+        )
+        if full:
+            self._loading[request.request_id] = _Loading(
+                dict(enumerate(request.block_hashes[first:end], first))
+            )
         self.count("tensorkeel_loaded_tokens", external_tokens)
+
+    def end_loads(self, request_ids: set[str]) -> set[str]:
+        """Returns those of which some bytes may be unchecked, since ranks have read different copies."""
+        ended = {name: self._loading.pop(name) for name in request_ids & self._loading.keys()}
+        for loading in ended.values():
+            loading.has_ended = True
+        return {name for name, it in ended.items() if any(len(places) > 1 for places in it.places.values())}
 
     def finished(self, request: Any) -> bool:
         """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
@@ -185,7 +232,9 @@ class Scheduler:
                 self._orders.adapters.add(adapter)
             if stay := self._stays.get(request_id):
                 stay.has_run = True
-                self._save(stay, stay.request.num_computed_tokens + tokens, self.is_for_a_decoder(stay.request))
+                self._save(
+                    stay, stay.request.num_computed_tokens + tokens, self.is_for_a_decoder(stay.request)
+                )
         self._find_ahead()
         self._patience, self._awaited = PATIENCE_S, set()
         if self.lines:
@@ -198,12 +247,16 @@ class Scheduler:
 
     def hear(self, reports: Reports) -> None:
         """Takes in what the workers have finished."""
+        for request_id, peers, places in reports.checked:
+            self._loading[request_id].places.setdefault(peers, set()).add(places)
         for found in reports.found:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)
                 if len(stay.answers) == self._workers:
                     self.count("tensorkeel_lookups", 1)
-                    self.count("tensorkeel_lookup_seconds", time.monotonic() - stay.began)
+                    self.count("tensorkeel_lookup_seconds", (now := time.monotonic()) - stay.began)
+                    if now - stay.began >= self._timeout and not (found.stored or stay.handed_over):
+                        self._stalled_at = now
         for number, confirmed, ends_round in reports.saved:
             if ends_round:
                 self._rounds.end()
@@ -284,23 +337,34 @@ class Scheduler:
                 return
             self._patience = max(0, patience - (time.monotonic() - began))
 
-    def _begin_in_time(self, request: Any, pinned_only: bool = False) -> int | None:
-        """`None` while the request is to wait, and 0 once it has waited too long for its find to begin."""
-        now = time.monotonic()
-        is_late = now - self._turned_away.setdefault(request.request_id, now) > self._timeout
-        handed_over = self._is_handed_over(request)
-        has_to_wait = handed_over and sum(it.handed_over for it in self._waiting.values()) >= _MAX_HANDED_OVER
-        if len(self._waiting) < MAX_WAITING_WITH_PINS and (is_late or not has_to_wait):
-            self._begin(request, handed_over and not has_to_wait, pinned_only)
-        elif is_late:
+    def _begin_in_time(self, request: Any, is_retry: bool) -> int | None:
+        """`None` while the request is to wait, and 0 once the finds that keep it waiting have stalled."""
+        now, name = time.monotonic(), request.request_id
+        since = self._turned_away.setdefault(name, now)
+        # Those that wait for a sibling pin the same blocks as that.
+        waiting = [it for it in self._waiting.values() if not _follows(it)]
+        fetching = [it for it in waiting if it.may_fetch]
+        handed_over = self._is_handed_over(request) and not is_retry
+        if handed_over and sum(it.handed_over for it in waiting) >= _MAX_HANDED_OVER:
+            if now - since <= self._timeout:
+                return None
+            handed_over = False
+        may_look = not (handed_over or is_retry or name in self._must_fetch)
+        if len(fetching) < MAX_WAITING_WITH_PINS:
+            self._begin(request, handed_over, is_retry)
+        elif may_look and len(waiting) - len(fetching) < _MAX_LOOKING:
+            self._begin(request, handed_over, may_fetch=False)
+            self._turned_away[name] = since
+        elif since + self._timeout <= self._stalled_at:
             # Its old stay, if it has one, knows nothing of the pages that it will get.
-            self._end_stay(request.request_id)
+            self._end_stay(name)
             return 0
         return None
 
-    def _begin(self, request: Any, handed_over: bool, pinned_only: bool = False) -> None:
+    def _begin(self, request: Any, handed_over: bool, is_retry: bool = False, may_fetch: bool = True) -> None:
         self._end(request.request_id)
-        stay = _Stay(next(self._tickets), request, request.num_preemptions, handed_over)
+        ticket, now = next(self._tickets), time.monotonic()
+        stay = _Stay(ticket, request, request.num_preemptions, handed_over, is_retry, may_fetch, now)
         self._stays[request.request_id] = self._waiting[stay.ticket] = stay
         # The last token is always computed, for its logits.
         usable = (request.num_tokens - 1) // self._block_tokens
@@ -308,7 +372,8 @@ class Scheduler:
         lora = request.lora_request and loras.name_of(request.lora_request)
         has_media = bool(request.mm_features)
         tenant = tenants.in_salt(request.cache_salt)
-        find = Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media, lora, tenant)
+        find = Find(stay.ticket, session, keys, usable, handed_over, is_retry, has_media, lora, tenant)
+        find = find._replace(may_fetch=may_fetch)
         if handed_over:
             find = find._replace(prefilled=self._groups.last_checkpoint(request.num_tokens))
         # Opening a session would fence off its saves, so it must not overtake those.
@@ -323,6 +388,7 @@ class Scheduler:
     def _end(self, request_id: str) -> None:
         self._queued.pop(request_id, None)
         self._turned_away.pop(request_id, None)
+        self._must_fetch.discard(request_id)
         self._end_stay(request_id)
 
     def _end_stay(self, request_id: str) -> None:
@@ -390,3 +456,7 @@ class Scheduler:
         order = Save(stay.ticket, next(self._save_numbers), first, keys, ids, kind, self._rounds.number)
         self._saving[order.number] = _Saving(stay, pages, len(pages))
         self._orders.saves.append(order)
+
+
+def _follows(stay: _Stay) -> bool:
+    return stay.leader is not None and not stay.leader.has_ended

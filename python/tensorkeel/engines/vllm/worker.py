@@ -8,8 +8,9 @@ from contextlib import closing
 from dataclasses import dataclass, field
 from queue import SimpleQueue
 from threading import Event
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
+import tensorkeel as tk
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import Pages
@@ -17,15 +18,23 @@ from tensorkeel.engines.vllm import loras
 from tensorkeel.engines.vllm.finder import Finder, Offer
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.lines import Answer, Line
-from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, Saved
+from tensorkeel.engines.vllm.messages import Checked, Find, Found, Load, Orders, Reports, Save, Saved
 from tensorkeel.engines.vllm.prefix import Prefix
-from tensorkeel.engines.vllm.scheduler import MAX_WAITING_WITH_PINS
 
 T = TypeVar("T")
 
 _SAVE_LANES = 4
+# They start on demand. A find and its load each have one until their last block is here.
+_MAX_THREADS = 512
 
 logger = logging.getLogger("tensorkeel")
+
+
+class Peers(NamedTuple):
+    """The workers on one host that load the very same bytes, as with MLA. They divide the checking."""
+
+    name: str = ""
+    share: tuple[int, int] = (0, 1)
 
 
 @dataclass
@@ -58,14 +67,15 @@ class Worker:
         pages: Pages,
         writes: bool,
         has_same_processor: Callable[[], bool],
+        peers: Peers,
     ) -> None:
+        self._peers = peers
         self._layer, self._groups, self._pages = layer, groups, pages
         self._writes, self._has_same_processor = writes, has_same_processor
         self._finder = Finder(layer, namespace, groups, pages.block_bytes)
         self._stays: dict[int, _Stay] = {}
-        self._finders = ThreadPoolExecutor(MAX_WAITING_WITH_PINS, "tensorkeel-find")
-        # Each find may keep one load waiting for its blocks.
-        self._loader = ThreadPoolExecutor(MAX_WAITING_WITH_PINS + 1, "tensorkeel-load")
+        self._finders = ThreadPoolExecutor(_MAX_THREADS, "tensorkeel-find")
+        self._loader = ThreadPoolExecutor(_MAX_THREADS, "tensorkeel-load")
         self._loads: list[Future[None]] = []
         # A ticket keeps to one lane, so that its blocks are appended in order.
         self._lanes = [ThreadPoolExecutor(1, "tensorkeel-save") for _ in range(_SAVE_LANES)]
@@ -73,6 +83,7 @@ class Worker:
         self._found: SimpleQueue[Found] = SimpleQueue()
         self._loaded: SimpleQueue[tuple[Load, bool]] = SimpleQueue()
         self._saved: SimpleQueue[Saved] = SimpleQueue()
+        self._checked: SimpleQueue[Checked] = SimpleQueue()
         pages.follow(lambda: layer.arena)
         self.line = Line(self._begin)
 
@@ -127,7 +138,7 @@ class Worker:
 
     def reports(self) -> Reports | None:
         """What has happened since the last call."""
-        reports = Reports(_drain(self._found), _drain(self._saved))
+        reports = Reports(_drain(self._found), _drain(self._saved), _drain(self._checked))
         return reports if reports != Reports() else None
 
     def close(self) -> None:
@@ -150,7 +161,8 @@ class Worker:
     def _find(self, stay: _Stay, find: Find, prefix: Prefix, tell: Answer) -> None:
         def answer(offer: Offer) -> None:
             can_save = stay.is_shared and (stay.context.accepts(0) or not self._writes)
-            tell(Found(find.ticket, offer.blocks, offer.stored, can_save, offer.is_pinned))
+            must_fetch = not find.may_fetch and stay.context.was_shed and offer.stored < find.usable
+            tell(Found(find.ticket, offer.blocks, offer.stored, can_save, must_fetch))
 
         offer = None
         try:
@@ -166,7 +178,7 @@ class Worker:
                 answer(offer)
         finally:
             if offer is None:
-                answer(Offer(0, stay.context.stored, is_pinned=True))
+                answer(Offer(0, stay.context.stored))
             prefix.end()
             try:
                 stay.context.adopt()
@@ -174,14 +186,18 @@ class Worker:
                 stay.fetched.set()
 
     def _load(self, load: Load, held: Prefix, after: Any) -> None:
-        succeeded = False
+        succeeded, share = False, (0, 1) if load.is_retry else self._peers.share
         try:
-            loaded = 0
+            loaded = places = 0
             for blocks in held.batches(load.first, load.first + len(load.pages)):
-                self._pages.load(self._groups.full, blocks, load.pages[loaded : loaded + len(blocks)], after)
-                loaded += len(blocks)
+                pages = load.pages[loaded : loaded + len(blocks)]
+                self._pages.load(self._groups.full, blocks, pages, after, share)
+                loaded, places = loaded + len(blocks), (places + tk.places(blocks)) % 2**64
             for group, pages in load.checkpoint.items():
                 self._pages.load(group, held.pages_of_checkpoint(group)[-len(pages) :], pages, after)
+            if share[1] > 1:
+                # Before the load's end, so that the scheduler has it by then.
+                self._checked.put(Checked(load.request_id, self._peers.name, places))
             succeeded = True
         finally:
             self._loaded.put((load, succeeded))
