@@ -13,3 +13,5 @@
 **Cost.** Such a class shares only between processes with one version of Python.
 
 **Wrong guesses.** None.
+
+**Since.** [A label](../following-vllm.md#which-model-this-is) has replaced this guess, and the script of the known issue has become a passing test.

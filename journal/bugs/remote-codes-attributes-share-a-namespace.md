@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Wrong guesses.** None.
+
+**Since.** [A label](../following-vllm.md#which-model-this-is) has replaced this guess, and the script of the known issue has become a passing test.

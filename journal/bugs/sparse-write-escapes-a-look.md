@@ -14,3 +14,5 @@ And it does not end the wrong answer: only a thread or another process writes be
 The attempt shortens that time from many looks to one.
 
 **Test.** `known_issues/sparse-write-escapes-a-look.py` is expected to fail.
+
+**Since.** [A label](../following-vllm.md#which-model-this-is) has replaced this guess, and the script of the known issue has become a passing test.

@@ -15,3 +15,5 @@
 **Left.** A thread or another process that writes while a server steps is seen late: `known_issues/vllm-misses-a-write-between-looks.py`. For patched classes and kernels, see [patched-code-goes-on-sharing](patched-code-goes-on-sharing.md).
 
 No look can see a write that is undone within one step. Only the device's own protection of memory could, and it would end a trainer that writes on purpose. For a write of a few numbers, see [sparse-write-escapes-a-look](sparse-write-escapes-a-look.md).
+
+**Since.** [A label](../following-vllm.md#which-model-this-is) has replaced this guess, and the script of the known issue has become a passing test.

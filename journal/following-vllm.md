@@ -1,0 +1,41 @@
+# Following vLLM's releases, and what a label replaces
+
+## The problem
+
+An independent tester (a model) found that vLLM 0.34 died at its first request, and that 0.35 and 0.36 did not start. Nothing checked the release, and the tests had only 0.32, the last with a build for the CPU.
+The same tester measured 80 ms to the first token of an idle engine against 28 without us. Nearly all of that was the look for changed weights, which four known wrong answers escaped anyway.
+
+## Releases
+
+| option | for | against |
+|---|---|---|
+| Bound the version | One line | Each release of vLLM needs one of ours, although most break nothing |
+| Let each patch turn its feature off | The engine always starts | Most patches guard right answers. Without the one for resets, a reload poisons the cache |
+| **Check names at the start, and refuse** | A harmless release just runs. A harmful one says why, before a request | A name that stays and changes its meaning passes |
+
+`releases.py` has the check, and each difference as a function. Differences go by what a release has, not by its number.
+Later releases are tested as their Python over the kernels of 0.32, with Triton's interpreter. That takes eight seconds to install.
+
+Of vLLM's functions we replaced 29, and now 18. A plain server for text had 22 of them, and has 7. Gone are the wrappers of both kinds of step, of adding a request, of resuming, of adapters and versions,
+of the warm-up, of a reload's end, and of three of `MultiConnector`'s methods, two of which 0.32 still needs. The rest have no public counterpart in 0.36: it tells a connector neither of `collective_rpc`, nor of a reset before it refuses that, nor how a picture was named.
+
+What 0.36 offers:
+
+| | |
+|---|---|
+| `supports_transfer_polling`, `may_load_async` | Set |
+| `on_kv_cache_ready` | Not needed. With a cache that grows after the warm-up, vLLM makes the connector only once its size is final. The registration with the driver relaxes its thread's capture mode instead, which also covers 0.32 and later captures |
+| `kv_hints` | Not read. vLLM defines only an envelope, and no action |
+| Hashes that cover a draft's next tokens | The last checkpoint goes by their count |
+
+Wrong guesses: a function that `collective_rpc` runs is given a wrapper of the worker, so the first search for foreign classes found none, and its test failed.
+0.36's direct reload refuses the CPU's packed weights with or without us, so the tests reload by layers.
+
+## Which model this is
+
+A look cannot be right: a write can come and go between two. So the rule is now about who can write. A plain server's weights change only by a call to its core, and all tensors are read after each.
+An engine that runs code from outside the known libraries shares only under a `label`, which is part of its namespace. So its owner's mistake reaches no plain engine.
+
+The option `weights` could have been that name. It replaces the hash of the files, though, and vLLM drops it after a switch. A label adds to what is derived, and so takes no protection away.
+
+transformers always runs in its caller's process. It keeps its look, which now reads everything, and needs a label only for foreign classes. The walk over their attributes is gone.
