@@ -1,4 +1,4 @@
-//! Chunks: a few consecutive blocks, and the unit of the directory, of memory and of transfer.
+//! Chunks: consecutive blocks, and the unit of the directory, of memory and of transfer.
 //!
 //! A chunk's id is the digest of its blocks' versions. The directory commits only that id. Whoever
 //! fetches the chunk checks the holder's list of blocks against the id, and each block against its
@@ -13,9 +13,9 @@ use smallvec::SmallVec;
 use crate::{BlockInfo, Digest, KeyHash, Version};
 
 /// The most blocks in a chunk.
-pub const MAX_CHUNK_BLOCKS: usize = 64;
-/// The most bytes in a chunk of more than one block.
-pub const MAX_CHUNK_BYTES: usize = 4 << 20;
+pub const MAX_CHUNK_BLOCKS: usize = 1024;
+/// The most bytes in all the keys of a chunk.
+pub const MAX_CHUNK_KEY_BYTES: usize = 32 << 10;
 
 /// The identity of a chunk's contents.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct ChunkId(pub Digest);
 impl ChunkId {
     /// The id of the chunk whose blocks have these versions.
     pub fn of(versions: impl IntoIterator<Item = Version>) -> Self {
-        let mut text = SmallVec::<[u8; 16 * MAX_CHUNK_BLOCKS]>::new();
+        let mut text = SmallVec::<[u8; 1024]>::new();
         versions.into_iter().for_each(|version| text.extend_from_slice(&version.0.0));
         Self(Digest::of(&text))
     }
@@ -145,22 +145,28 @@ impl Hash for ChunkRef {
     }
 }
 
+/// Whether one chunk may list `blocks`, whatever their sizes.
+pub fn fits_a_manifest(blocks: &[BlockInfo]) -> bool {
+    (1..=MAX_CHUNK_BLOCKS).contains(&blocks.len())
+        && blocks.iter().map(|block| block.key.as_bytes().len()).sum::<usize>() <= MAX_CHUNK_KEY_BYTES
+}
+
 /// The most bytes that a node puts into a new chunk of more than one block. A truncate strands less than this.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ChunkSize(usize);
 
 impl ChunkSize {
     /// The largest.
-    pub const MAX: Self = Self(MAX_CHUNK_BYTES);
+    pub const MAX: Self = Self(32 << 20);
 
     /// `None` for zero, and beyond [`Self::MAX`].
     pub fn new(bytes: u64) -> Option<Self> {
-        (1..=MAX_CHUNK_BYTES as u64).contains(&bytes).then_some(Self(bytes as usize))
+        (1..=Self::MAX.0 as u64).contains(&bytes).then_some(Self(bytes as usize))
     }
 
     /// What suits a node with so much memory, which it evicts and reserves by the chunk.
     pub fn for_memory(bytes: u64) -> Self {
-        Self((bytes / 64).clamp(4 << 20, MAX_CHUNK_BYTES as u64) as usize)
+        Self((bytes / 64).clamp(4 << 20, Self::MAX.0 as u64) as usize)
     }
 
     /// As a number.
@@ -171,10 +177,11 @@ impl ChunkSize {
     /// Cuts `blocks` into chunks. The same blocks always give the same chunks.
     pub fn split(self, mut blocks: &[BlockInfo]) -> impl Iterator<Item = &[BlockInfo]> {
         std::iter::from_fn(move || {
-            let mut bytes = 0;
+            let (mut bytes, mut key_bytes) = (0, 0);
             let fitting = blocks.iter().take(MAX_CHUNK_BLOCKS).take_while(|block| {
                 bytes += block.len as usize;
-                bytes <= self.0
+                key_bytes += block.key.as_bytes().len();
+                bytes <= self.0 && key_bytes <= MAX_CHUNK_KEY_BYTES
             });
             let count = fitting.count().max(1);
             blocks.split_off(..count)
@@ -193,16 +200,27 @@ mod tests {
     use super::*;
     use crate::Key;
 
-    fn chunk_lengths(block_lens: &[usize]) -> Vec<usize> {
-        let version = Version(Digest::of(b""));
-        let block = |&len: &usize| BlockInfo { key: Key::new(b"k").unwrap(), len: len as u32, version };
-        ChunkSize::MAX.split(&block_lens.iter().map(block).collect::<Vec<_>>()).map(<[_]>::len).collect()
+    fn chunk_lengths(size: ChunkSize, key_bytes: usize, block_lens: &[usize]) -> Vec<usize> {
+        let (key, version) = (Key::new(&vec![7; key_bytes]).unwrap(), Version(Digest::of(b"")));
+        let blocks = Vec::from_iter(block_lens.iter().map(|&len| BlockInfo {
+            key: key.clone(),
+            len: len as u32,
+            version,
+        }));
+        size.split(&blocks).inspect(|chunk| assert!(fits_a_manifest(chunk))).map(<[_]>::len).collect()
     }
 
     #[test]
-    fn chunks_are_bounded_in_blocks_and_in_bytes() {
-        assert_eq!(chunk_lengths(&[]), [0; 0]);
-        assert_eq!(chunk_lengths(&[64; 130]), [64, 64, 2]);
-        assert_eq!(chunk_lengths(&[2 << 20, 2 << 20, 1, 64 << 20, 1]), [2, 1, 1, 1]);
+    fn chunks_are_bounded_in_blocks_in_bytes_and_in_keys() {
+        assert_eq!(chunk_lengths(ChunkSize::MAX, 32, &[]), [0; 0]);
+        assert_eq!(chunk_lengths(ChunkSize::MAX, 32, &[64; 2050]), [1024, 1024, 2]);
+        assert_eq!(chunk_lengths(ChunkSize::MAX, 256, &[64; 300]), [128, 128, 44]);
+        assert_eq!(chunk_lengths(ChunkSize::MAX, 1, &[16 << 20, 16 << 20, 1, 64 << 20, 1]), [2, 1, 1, 1]);
+    }
+
+    #[test]
+    fn small_nodes_make_smaller_chunks() {
+        let first = |memory| chunk_lengths(ChunkSize::for_memory(memory), 32, &[2 << 20; 40])[0];
+        assert_eq!([1 << 20, 256 << 20, 1 << 30, 2 << 30, 800 << 30].map(first), [2, 2, 8, 16, 16]);
     }
 }

@@ -25,7 +25,9 @@ mod tenant;
 pub mod weights;
 
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
-pub use chunk::{ChunkId, ChunkRef, ChunkSize, Cut, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe};
+pub use chunk::{
+    ChunkId, ChunkRef, ChunkSize, Cut, MAX_CHUNK_BLOCKS, MAX_CHUNK_KEY_BYTES, Stripe, fits_a_manifest,
+};
 pub use digest::Digest;
 pub use drive_group::DriveGroup;
 pub use error::{Error, Result};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tensorkeel_core::{BlockInfo, Key, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Namespace, Version};
+use tensorkeel_core::{BlockInfo, ChunkSize, Key, Namespace, Version};
 use tensorkeel_memory::{Arena, Chunk, Draft};
 
 const KIB: u32 = 1 << 10;
@@ -251,11 +251,11 @@ impl Cache {
         let fashion = self.totals.allocated_bytes / self.capacity_bytes / 2;
         let largest = f64::from(if fashion.is_multiple_of(2) { MIB } else { 3 * MIB });
         let (mut lens, mut bytes) = (Vec::new(), 0);
-        for _ in 0..self.random.random_range(1..=MAX_CHUNK_BLOCKS / 4) {
+        for _ in 0..self.random.random_range(1..=16) {
             let odd = || self.random.random_range(32f64.ln()..largest.ln()).exp() as u32;
             let len = session.block_bytes.unwrap_or_else(odd);
             bytes += len as usize;
-            if bytes > MAX_CHUNK_BYTES {
+            if bytes > ChunkSize::MAX.bytes() {
                 break;
             }
             lens.push(len.div_ceil(self.host.scale));

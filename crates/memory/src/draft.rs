@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tensorkeel_core::{BlockInfo, ChunkRef, Leaves, MAX_CHUNK_BLOCKS, Namespace};
+use tensorkeel_core::{BlockInfo, ChunkRef, Leaves, Namespace, fits_a_manifest};
 use zerocopy::FromZeros;
 
 use crate::arena::Shared;
@@ -116,7 +116,7 @@ impl Draft {
         namespace: &Namespace,
         blocks: &[BlockInfo],
     ) -> Result<(Chunk, Option<Self>), Full> {
-        assert!((1..=MAX_CHUNK_BLOCKS).contains(&blocks.len()), "a chunk of {} blocks", blocks.len());
+        assert!(fits_a_manifest(blocks), "a chunk of {} blocks", blocks.len());
         assert!(self.lens().eq(blocks.iter().map(|block| block.len)), "the blocks do not fit the draft");
         let (whole, leaves, digest) = (ChunkRef::whole(blocks), self.all_leaves(), namespace.digest());
         let size = Manifest::size_for(blocks, leaves.len());

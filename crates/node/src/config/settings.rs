@@ -60,7 +60,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub memory: Option<String>,
-    /// The most bytes of blocks that are kept, sent and evicted together. Equal blocks share their room only among nodes with the same size [default: 4MiB]
+    /// The most bytes of blocks that are kept, sent and evicted together. Equal blocks share their room only among nodes with the same size [default: a 64th of the memory, from 4MiB to 32MiB]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_CHUNK_SIZE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]

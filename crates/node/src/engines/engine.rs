@@ -24,7 +24,7 @@ use super::outbox::{Outbox, Presence};
 use super::pace::Pace;
 use super::places::Places;
 use super::reservation::{Reservation, Share, SharedDraft, check_fit};
-use crate::store::{Allowance, Memory, Need, Ticket};
+use crate::store::{Allowance, Memory, Need, Ticket, reading};
 use crate::waits;
 
 /// The most views that one engine may hold.
@@ -389,7 +389,11 @@ impl Engine {
         let bytes = lens.iter().copied().map(u64::from).sum();
         let _allowance = self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         let mut draft = self.new_draft(&lens, session, deadline).await?;
-        draft.blocks_mut().zip(blocks).for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at)));
+        let copy = move || {
+            draft.blocks_mut().zip(blocks).for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at)));
+            draft
+        };
+        let draft = reading(bytes as u32, copy).await?;
         // There may be many such parts, and this is the control thread.
         yield_now().await;
         self.memory.seal(draft, namespace, infos).await

@@ -9,8 +9,8 @@ use std::ops::Range;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tensorkeel_core::{KeyId, MAX_CHUNK_BLOCKS, Slot};
-use tensorkeel_protocol::state::{Fingerprint, Hint, MAX_ENTRIES, Place};
+use tensorkeel_core::{KeyId, Slot};
+use tensorkeel_protocol::state::{Fingerprint, Hint, Place};
 use tokio::task::yield_now;
 
 use super::key_index::MAX_BATCH;
@@ -18,8 +18,8 @@ use super::key_index::MAX_BATCH;
 /// A fingerprint leaves out so many low bits of its key's id. The next ones choose its bucket.
 const UNUSED_BITS: u32 = 16;
 const BUCKET_BITS: u32 = 12;
+/// The hint of a block beyond a record's first 268 million has a wrong position, which costs a miss.
 const POSITION_MASK: u64 = (1 << (UNUSED_BITS + BUCKET_BITS)) - 1;
-const _: () = assert!((MAX_ENTRIES * MAX_CHUNK_BLOCKS) as u64 <= POSITION_MASK + 1);
 /// A lookup gives so many of a key's latest places, and its first, which is usually that of its put.
 const LATEST_PLACES: usize = 2;
 

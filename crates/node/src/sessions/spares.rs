@@ -55,7 +55,11 @@ impl Spares {
         let this = Rc::new(Self {
             is_always_enabled: config.spare_bytes_per_s.is_some(),
             is_enabled_without_drives: config.driveless_spare_bytes_per_s.is_some(),
-            replication: RefCell::new(Replication::new(sessions.now(), bytes_per_s.unwrap_or(0))),
+            replication: RefCell::new(Replication::new(
+                sessions.now(),
+                bytes_per_s.unwrap_or(0),
+                config.chunk_size,
+            )),
             sessions,
             links,
             placement: RefCell::default(),

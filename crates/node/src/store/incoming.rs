@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use tensorkeel_core::{
-    BlockInfo, ChunkId, ChunkRef, LeafHasher, Leaves, MAX_CHUNK_BLOCKS, Namespace, Version,
+    BlockInfo, ChunkId, ChunkRef, LeafHasher, Leaves, Namespace, Version, fits_a_manifest,
 };
 use tensorkeel_memory::{Chunk, copy_and_hash};
 
@@ -35,7 +35,8 @@ pub(super) enum Outcome {
 
 /// Whether `blocks` have the versions that the id of `chunk` fixes, and a shape that is safe to reserve.
 pub(super) fn describes(blocks: &[BlockInfo], chunk: ChunkRef) -> bool {
-    (chunk.blocks.max(1) as usize..=MAX_CHUNK_BLOCKS).contains(&blocks.len())
+    fits_a_manifest(blocks)
+        && blocks.len() >= chunk.blocks as usize
         && blocks.iter().all(|block| BlockInfo::check_len(block.len as usize).is_ok())
         && blocks.iter().map(|block| u64::from(block.len)).sum::<u64>() == u64::from(chunk.bytes)
         && ChunkId::of(blocks.iter().map(|block| block.version)) == chunk.id

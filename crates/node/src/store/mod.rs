@@ -35,7 +35,7 @@ pub(crate) use self::disk::Disks;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::disk::label::Label;
 pub use self::memory::{Allowance, Cached, Memory, Need};
-pub(crate) use self::memory::{Ticket, Watches, compute_versions};
+pub(crate) use self::memory::{Ticket, Watches, compute_versions, reading};
 pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests, Possessions};
 pub(crate) use self::peer::{Patience, Possession};

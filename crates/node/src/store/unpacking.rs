@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tensorkeel_core::{ChunkId, MAX_CHUNK_BYTES, Namespace};
+use tensorkeel_core::{ChunkId, Namespace};
 use tensorkeel_memory::PackedChunk;
 use tensorkeel_transport::unpack_pieces;
 use tokio::task::spawn_local;
@@ -17,6 +17,7 @@ use tokio::task::spawn_local;
 use super::arrival::Promise;
 use super::blocking::spawn_blocking;
 use super::incoming::{Buffer, IncomingChunk, Outcome};
+use super::memory::BATCH_BYTES;
 use super::peer::Fetcher;
 use super::{Arrival, Memory, Need, Purpose, Want};
 use crate::waits::Cause;
@@ -83,7 +84,7 @@ impl Unpacking {
         let (mut first, mut bytes) = (calls.first_entry()?, 0);
         let is_beyond = |(want, _): &(Want, _)| {
             bytes += want.chunk.bytes as usize;
-            bytes - want.chunk.bytes as usize >= MAX_CHUNK_BYTES
+            bytes - want.chunk.bytes as usize >= BATCH_BYTES
         };
         let Some(count) = first.get().chunks.iter().position(is_beyond) else {
             return Some(first.remove_entry());

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tensorkeel_core::{MAX_CHUNK_BYTES, NodeId, SessionId};
+use tensorkeel_core::{ChunkSize, NodeId, SessionId};
 
 use super::Offer;
 use crate::Time;
@@ -22,6 +22,7 @@ const DECLINE_DIVISOR: u64 = 3;
 /// The sessions for which one node is the standby.
 #[derive(Debug, Clone)]
 pub struct Replication {
+    chunk_size: ChunkSize,
     bytes_per_s: f64,
     /// A token bucket. Chunks are copied whole, so it can be overdrawn.
     balance: f64,
@@ -75,10 +76,10 @@ struct Accepted {
 
 impl Replication {
     /// No sessions yet. In the long run it fetches no more than `bytes_per_s`.
-    pub fn new(now: Time, bytes_per_s: u64) -> Self {
+    pub fn new(now: Time, bytes_per_s: u64, chunk_size: ChunkSize) -> Self {
         let bytes_per_s = bytes_per_s as f64;
         let balance = bytes_per_s * BURST.as_secs_f64();
-        Self { bytes_per_s, balance, planned_at: now, sessions: BTreeMap::new() }
+        Self { chunk_size, bytes_per_s, balance, planned_at: now, sessions: BTreeMap::new() }
     }
 
     /// Whether it is the standby of nothing.
@@ -129,8 +130,11 @@ impl Replication {
         for (gap, session, held, may_decline) in gaps.into_iter().rev() {
             let accepted = self.sessions.get_mut(&session).expect("it was retained");
             // A part of a gap is rounded up to a whole chunk, which must fit too.
-            let fitting =
-                if gap <= idle_bytes { gap } else { idle_bytes.saturating_sub(MAX_CHUNK_BYTES as u64) };
+            let fitting = if gap <= idle_bytes {
+                gap
+            } else {
+                idle_bytes.saturating_sub(self.chunk_size.bytes() as u64)
+            };
             let charged_bytes = fitting.min(self.balance as u64);
             plan.is_throttled |= charged_bytes < fitting;
             if charged_bytes > 0 {
@@ -181,7 +185,7 @@ mod tests {
     }
 
     fn offered(bytes_per_s: u64, offers: &[(&str, u64)]) -> Replication {
-        let mut replication = Replication::new(at(0), bytes_per_s);
+        let mut replication = Replication::new(at(0), bytes_per_s, ChunkSize::for_memory(0));
         offers.iter().for_each(|&(name, mib)| offer(&mut replication, HOME, name, mib));
         replication
     }

@@ -8,15 +8,18 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{BlockInfo, Digest, Key, Version, frame};
+use tensorkeel_core::{BlockInfo, Digest, Key, MAX_CHUNK_BLOCKS, MAX_CHUNK_KEY_BYTES, Version, frame};
 use tensorkeel_memory::Chunk;
 use tensorkeel_packing::{Codes, Unpacker, max_packed_bytes};
 use tensorkeel_protocol::disk::{Fragment, Layout};
 
 use super::parity::{self, Recovery};
 
-/// With its length and its checksum. That is more than the longest keys need.
-pub(super) const MAX_HEADER_BYTES: u32 = 20 << 10;
+/// The most that a header needs for a block, apart from its key.
+pub(super) const ENTRY_BYTES: u32 = 24;
+/// With its length and its checksum.
+pub(super) const MAX_HEADER_BYTES: u32 =
+    MAX_CHUNK_KEY_BYTES as u32 + ENTRY_BYTES * (MAX_CHUNK_BLOCKS as u32 + 1);
 /// A layout has fewer data fragments than this, and so needs less padding.
 const PADDING: [u8; 16] = [0; _];
 /// So much of an absent fragment is computed at a time, which stays in a core's cache.

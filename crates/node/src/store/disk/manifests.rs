@@ -1,6 +1,6 @@
 //! Reads which blocks some chunks have, without reading the chunks.
 //!
-//! That is nearly always in the first page of the first fragment. If not, or if that is lacking, it is put together
+//! That is nearly always at the start of the first fragment. If not, or if that is lacking, it is put together
 //! from the starts of all the fragments.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,12 +12,13 @@ use tensorkeel_core::{BlockInfo, ChunkRef, NodeId};
 use tensorkeel_protocol::disk::{Fragment, FragmentId, Locations};
 use tokio::time::timeout;
 
-use super::encoding::{Bytes, Decoder, MAX_HEADER_BYTES, blocks_in, slice};
+use super::encoding::{Bytes, Decoder, ENTRY_BYTES, MAX_HEADER_BYTES, blocks_in, slice};
 use super::exchange::Exchange;
 use crate::store::incoming::describes;
 
-/// It fits in one page with the record's own header, and has room for a full chunk with keys of 32 bytes.
-const USUAL_HEADER_BYTES: u32 = 3600;
+/// It fits in one page with the record's own header.
+const LEAST_READ_BYTES: u32 = 3600;
+const USUAL_KEY_BYTES: u32 = 32;
 const FRAGMENTS_IN_A_REQUEST: usize = 32;
 const REQUESTS_AT_ONCE: usize = 16;
 /// For the first fragment, which the others can stand in for.
@@ -40,8 +41,9 @@ pub(super) async fn read(
                 by_holder.entry(holder).or_default().push((place, FragmentId { chunk: chunk.id, fragment }));
             }
         }
-        let (len, limit) =
-            if is_thorough { (MAX_HEADER_BYTES, LAST_TIMEOUT) } else { (USUAL_HEADER_BYTES, FIRST_TIMEOUT) };
+        let len =
+            |place: usize| if is_thorough { MAX_HEADER_BYTES } else { usual_header_bytes(chunks[place]) };
+        let limit = if is_thorough { LAST_TIMEOUT } else { FIRST_TIMEOUT };
         for (place, starts) in read_starts(exchange, by_holder, len, limit).await {
             let blocks = match is_thorough {
                 true => Decoder::new(starts).map(|(blocks, _)| blocks),
@@ -53,11 +55,17 @@ pub(super) async fn read(
     found
 }
 
+fn usual_header_bytes(chunk: ChunkRef) -> u32 {
+    // Nothing says how many blocks follow a part.
+    let blocks = if chunk.cut.is_part() { u32::MAX } else { chunk.blocks.saturating_add(1) };
+    blocks.saturating_mul(ENTRY_BYTES + USUAL_KEY_BYTES).clamp(LEAST_READ_BYTES, MAX_HEADER_BYTES)
+}
+
 /// It waits for no further holder once each chunk has enough.
 async fn read_starts(
     exchange: &Exchange,
     by_holder: BTreeMap<NodeId, Vec<(usize, FragmentId)>>,
-    len: u32,
+    len: impl Fn(usize) -> u32,
     limit: Duration,
 ) -> BTreeMap<usize, Vec<(Fragment, Bytes)>> {
     let mut lacking = BTreeSet::from_iter(by_holder.values().flatten().map(|(place, _)| *place));
@@ -66,6 +74,7 @@ async fn read_starts(
         .flat_map(|(holder, all)| all.chunks(FRAGMENTS_IN_A_REQUEST).map(|it| (*holder, it.to_vec())));
     let answers =
         stream::iter(Vec::from_iter(requests)).map(async |(holder, asked): (_, Vec<(usize, FragmentId)>)| {
+            let len = asked.iter().map(|(place, _)| len(*place)).fold(0, u32::max);
             let read = exchange.read_starts(holder, asked.iter().map(|(_, id)| *id).collect(), len);
             asked.into_iter().zip(timeout(limit, read).await.ok().and_then(Result::ok).unwrap_or_default())
         });

@@ -35,12 +35,15 @@ use self::content::{Content, KeyIndex, Tag};
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
 pub(crate) use self::reads::Read;
-pub(crate) use self::sealing::compute_versions;
+pub(crate) use self::sealing::{compute_versions, reading};
 use self::shares::Tenancy;
 pub(crate) use self::ticket::Ticket;
 pub(crate) use self::watch::Watches;
 use crate::clock::Clock;
 use crate::waits::{self, Cause};
+
+/// So much is worth handing to another thread at a time.
+pub(super) const BATCH_BYTES: usize = 4 << 20;
 
 thread_local! {
     /// What residency frees by itself is no news to it.

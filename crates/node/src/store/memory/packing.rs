@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_core::{BlockInfo, ChunkId, MAX_CHUNK_BYTES, Namespace};
+use tensorkeel_core::{BlockInfo, ChunkId, Namespace};
 use tensorkeel_memory::{Chunk, Draft, PackedChunk};
 use tensorkeel_packing::pays;
 use tensorkeel_protocol::residency::Payload;
@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::content::Content;
-use super::{Memory, Need};
+use super::{BATCH_BYTES, Memory, Need};
 use crate::store::blocking::spawn_blocking;
 
 /// A chunk stays as it is unless packing frees this fraction of it.
@@ -72,7 +72,7 @@ impl Memory {
 
     /// The chunks are pinned, so that no other lane takes them.
     fn next_to_pack(&self) -> (Vec<Idle>, Vec<Chunk>) {
-        let bytes = self.bytes_to_pack().min(MAX_CHUNK_BYTES as u64);
+        let bytes = self.bytes_to_pack().min(BATCH_BYTES as u64);
         let mut residency = self.residency.borrow_mut();
         let entries = residency.next_to_pack(bytes).into_iter().map(|entry| residency.table.get(entry));
         let idle = entries.filter_map(|entry| {

@@ -6,10 +6,10 @@
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use tensorkeel_core::{BlockInfo, ChunkId, Error, Leaves, MAX_CHUNK_BYTES, Namespace, Result};
+use tensorkeel_core::{BlockInfo, ChunkId, Error, Leaves, Namespace, Result};
 use tensorkeel_memory::{Chunk, Draft};
 
-use super::{Memory, Need};
+use super::{BATCH_BYTES, Memory, Need};
 use crate::store::blocking::spawn_blocking;
 
 /// Up to this much is read on the control thread.
@@ -106,7 +106,7 @@ pub(crate) async fn compute_versions(
     blocks: &mut [BlockInfo],
 ) -> Result<Draft> {
     let (bytes, namespace) = (draft.lens().map(|len| len as usize).sum::<usize>(), namespace.digest());
-    let hashers = bytes.div_ceil(MAX_CHUNK_BYTES / 2).clamp(1, MAX_HASHERS);
+    let hashers = bytes.div_ceil(BATCH_BYTES / 2).clamp(1, MAX_HASHERS);
     let runs = blocks.chunks_mut(blocks.len().div_ceil(hashers).max(1)).map(|blocks| {
         let (mut run, mut named) = (draft.take_front(blocks.len()), blocks.to_vec());
         let hashing = reading(run.lens().fold(0, u32::saturating_add), move || {
@@ -128,7 +128,10 @@ pub(crate) async fn compute_versions(
 }
 
 /// Runs a job that reads `bytes`.
-async fn reading<T: Send + 'static>(bytes: u32, job: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+pub(crate) async fn reading<T: Send + 'static>(
+    bytes: u32,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
     if bytes <= MAX_INLINE_BYTES {
         return Ok(job());
     }

@@ -151,7 +151,8 @@ impl Plan {
     pub(super) fn referred(&mut self, now: Instant, source: NodeId, chunk: ChunkId, referral: Referral) {
         let is_followed = !self.sources.is_shunned(now, referral.to);
         if is_followed {
-            self.forwarders.expect(referral.to, referral.hops, self.limits().hop_time());
+            let bytes = self.chunks.get(&chunk).map_or(0, |wanted| wanted.chunk.bytes);
+            self.forwarders.expect(referral.to, referral.hops, self.limits().hop_time(bytes));
         }
         self.change(chunk, |wanted| {
             if wanted.spare(source) && is_followed {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::{ChunkId, MAX_CHUNK_BYTES, NodeId};
+use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_transport::Urgency;
 
 use super::sources::Sources;
@@ -121,16 +121,16 @@ impl Limits {
         self.wire_time(bytes) > SHORT_TIME
     }
 
-    /// How long one lane takes to bring a full chunk.
-    pub(super) fn hop_time(&self) -> Duration {
-        let bytes = MAX_CHUNK_BYTES as u64;
+    /// How long one lane takes to bring the transfer that has a chunk of this size.
+    pub(super) fn hop_time(&self, chunk_bytes: u32) -> Duration {
+        let bytes = u64::from(chunk_bytes).max(MAX_TRANSFER_BYTES / 2);
         self.wire_time(bytes).max(Duration::from_secs_f64(bytes as f64 / LANE_BYTES_PER_S as f64))
     }
 
     /// What a fetch of `bytes` asks its sources.
     pub(super) fn question(&self, bytes: u64, urgency: Urgency) -> Question {
         // A smaller fetch leaves its source's link idle for much of the time, so a chain would only add its hops.
-        let fills_a_chain = bytes >= (2 * self.filling_lanes * MAX_CHUNK_BYTES) as u64;
+        let fills_a_chain = bytes >= self.filling_lanes as u64 * MAX_TRANSFER_BYTES;
         // On a slow link, though, a hop takes less than one more copy of any long fetch.
         let is_long = self.is_rate_known && self.is_long(bytes);
         match urgency {
