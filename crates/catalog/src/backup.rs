@@ -87,7 +87,7 @@ impl Backup {
     /// The contents of a file: a magic line, the format, a digest and the records.
     pub fn encode(&self) -> Vec<u8> {
         let body = encode(self);
-        [MAGIC, &FORMAT.to_le_bytes(), &Digest::of(&body).0, &body].concat()
+        [MAGIC, &FORMAT.to_le_bytes(), &checksum(FORMAT, &body).0, &body].concat()
     }
 
     /// Reads what [`Self::encode`] gave.
@@ -111,12 +111,21 @@ impl Backup {
     /// `None` if it is no backup at all.
     fn open(file: &[u8]) -> Option<Result<Self, Unreadable>> {
         let (&format, rest) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
-        let sound = rest.split_first_chunk().filter(|(digest, body)| Digest::of(body).0 == **digest);
-        Some(match (u16::from_le_bytes(format), sound) {
+        let format = u16::from_le_bytes(format);
+        let sound = rest.split_first_chunk().filter(|(digest, body)| checksum(format, body).0 == **digest);
+        Some(match (format, sound) {
             (1..=FORMAT, Some((_, body))) => Self::read(body),
             (format, _) if format > FORMAT => Err(Unreadable::LaterFormat(format)),
             _ => Err(Unreadable::malformed("its checksum is wrong")),
         })
+    }
+}
+
+/// From format 3 on it covers the format too, so that no damage turns one into another.
+fn checksum(format: u16, body: &[u8]) -> Digest {
+    match format {
+        ..3 => Digest::of(body),
+        _ => Digest::of(&[&format.to_le_bytes(), body].concat()),
     }
 }
 
@@ -442,7 +451,7 @@ mod tests {
             ),
             Backup { rules, ..backup }.write(),
         ] {
-            let file = [MAGIC, &FORMAT.to_le_bytes(), &Digest::of(&body).0, &body].concat();
+            let file = [MAGIC, &FORMAT.to_le_bytes(), &checksum(FORMAT, &body).0, &body].concat();
 
             assert!(Backup::is_of_later_format(&file));
             assert!(Backup::decode(&file).unwrap_err().to_string().contains("a later release"));
