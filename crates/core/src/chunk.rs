@@ -166,7 +166,18 @@ impl ChunkSize {
 
     /// What suits a node with so much memory, which it evicts and reserves by the chunk.
     pub fn for_memory(bytes: u64) -> Self {
-        Self((bytes / 64).clamp(4 << 20, Self::MAX.0 as u64) as usize)
+        Self::near(bytes / 64, 4 << 20)
+    }
+
+    /// No more than this link carries in 8 ms. Reads and fetches overlap their steps by the chunk.
+    #[must_use]
+    pub fn on_link(self, bytes_per_s: Option<u64>) -> Self {
+        bytes_per_s.map_or(self, |rate| Self(self.0.min(Self::near(rate / 125, 256 << 10).0)))
+    }
+
+    /// A power of two, so that hosts which differ a little cut equal blocks into equal chunks.
+    fn near(bytes: u64, least: u64) -> Self {
+        Self(1 << bytes.clamp(least, Self::MAX.0 as u64).ilog2())
     }
 
     /// As a number.
@@ -222,5 +233,13 @@ mod tests {
     fn small_nodes_make_smaller_chunks() {
         let first = |memory| chunk_lengths(ChunkSize::for_memory(memory), 32, &[2 << 20; 40])[0];
         assert_eq!([1 << 20, 256 << 20, 1 << 30, 2 << 30, 800 << 30].map(first), [2, 2, 8, 16, 16]);
+        assert_eq!(ChunkSize::for_memory(600 << 20), ChunkSize::for_memory(900 << 20));
+    }
+
+    #[test]
+    fn slow_links_make_smaller_chunks() {
+        let bytes = |rate| ChunkSize::MAX.on_link(rate).bytes();
+        let rates = [Some(1000), Some(1_250_000_000), Some(12_500_000_000), None];
+        assert_eq!(rates.map(bytes), [256 << 10, 8 << 20, 32 << 20, 32 << 20]);
     }
 }

@@ -40,6 +40,11 @@ impl Shape {
         Self { drives: 1, ..Self::in_memory(hosts) }
     }
 
+    /// The same, where a chunk has 64 of the small [blocks](crate::blocks), as it has of real ones of 512 KiB.
+    pub fn small_chunks(self) -> Self {
+        self.arg("--chunk-size=256KiB")
+    }
+
     /// The same, with one more flag for every node.
     pub fn arg(mut self, flag: &str) -> Self {
         self.node_args.push(flag.into());

@@ -60,7 +60,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub memory: Option<String>,
-    /// The most bytes of blocks that are kept, sent and evicted together. Equal blocks share their room only among nodes with the same size [default: a 64th of the memory, from 4MiB to 32MiB]
+    /// The most bytes of blocks that are kept, sent and evicted together. Equal blocks share their room only among nodes with the same size [default: 32MiB, or less with under 2GiB of memory or a link under 34Gbit]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_CHUNK_SIZE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
@@ -393,6 +393,8 @@ impl Settings {
             setting!(spare_rate, "at least 1KB a second, such as 200MB for bytes or 1.6Gbit for bits", rate)
                 .unwrap_or(200_000_000);
 
+        let link_bytes_per_s =
+            setting!(link_rate, "at least 1KB a second, such as 12.5GB for bytes or 100Gbit for bits", rate);
         Ok(Config {
             http: http.map(|listen| HttpConfig { listen, public, certs, token_file }),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
@@ -426,7 +428,9 @@ impl Settings {
             chunk_size: setting!(chunk_size, "a size from 1B to 32MiB", |text| ChunkSize::new(size(
                 text, 1
             )?))
-            .unwrap_or(ChunkSize::for_memory(memory.unwrap_or(DEFAULT_MEMORY_BYTES))),
+            .unwrap_or(
+                ChunkSize::for_memory(memory.unwrap_or(DEFAULT_MEMORY_BYTES)).on_link(link_bytes_per_s),
+            ),
             idle_cache_dirs: if has_disk { Vec::new() } else { cache_disk.dirs.clone() },
             cache_disk: has_disk.then_some(cache_disk),
             cache_stripe: setting!(cache_stripe, "1 to 12, plus 0 to 4, such as 3+1 or 6+2", parsed),
@@ -449,11 +453,7 @@ impl Settings {
             })
             .unwrap_or(Duration::from_millis(300)),
             rails: check_rails(self.rails.or(file.rails).unwrap_or_default())?,
-            link_bytes_per_s: setting!(
-                link_rate,
-                "at least 1KB a second, such as 12.5GB for bytes or 100Gbit for bits",
-                rate
-            ),
+            link_bytes_per_s,
             processors: setting!(processors, "a whole number of at least 1", |text| {
                 text.parse().ok().filter(|&count| count > 0)
             })

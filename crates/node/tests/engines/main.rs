@@ -22,7 +22,7 @@ use crate::raw::{RawEngine, append, info};
 fn blocks_arrive_inline_or_in_place_and_stay_pinned_until_released() {
     let node = Node::start();
     let (mut writer, mut reader) = (RawEngine::connect(&node.socket), RawEngine::connect(&node.socket));
-    let small: Vec<u8> = (0..70).collect();
+    let small: Vec<u8> = (0..=u8::MAX).cycle().take(1030).collect();
     writer.call(append(small.chunks(1).map(info).collect(), Payload::Inline(small.clone().into()))).unwrap();
     writer.append(&[7; 100_000]).unwrap();
 
@@ -31,7 +31,7 @@ fn blocks_arrive_inline_or_in_place_and_stay_pinned_until_released() {
     writer.post(Request::Release(view.pin));
     assert_eq!(writer.pins(), 1, "one engine cannot release another's pin");
 
-    assert_eq!(view.spans.iter().map(|span| span.blocks).collect::<Vec<_>>(), [64, 6, 1]);
+    assert_eq!(view.spans.iter().map(|span| span.blocks).collect::<Vec<_>>(), [1024, 6, 1]);
     let blocks = view.spans.iter().flat_map(|&span| (0..span.blocks).map(move |position| (span, position)));
     let bytes = blocks.flat_map(|(span, position)| reader.mapping.block(span, position).unwrap().data);
     assert!(bytes.eq(small.iter().chain(&[7; 100_000])));

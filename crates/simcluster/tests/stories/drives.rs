@@ -5,7 +5,7 @@ use tensorkeel_simcluster::{DriveFault, Shape, Sim, blocks, story};
 #[test]
 fn a_session_outlasts_its_home_and_then_a_second_host() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(5)).await;
+        let sim = Sim::start(Shape::with_drives(5).small_chunks()).await;
         sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
         sim.rest(5).await;
 
@@ -22,7 +22,7 @@ fn a_session_outlasts_its_home_and_then_a_second_host() {
 #[test]
 fn a_stop_of_the_whole_cluster_keeps_sessions_and_a_free_erases_them() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(4)).await;
+        let sim = Sim::start(Shape::with_drives(4).small_chunks()).await;
         sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
 
         futures::future::try_join_all((0..4).map(|host| sim.terminate(host))).await?;
@@ -43,7 +43,7 @@ fn a_stop_of_the_whole_cluster_keeps_sessions_and_a_free_erases_them() {
 #[test]
 fn a_session_outlasts_the_loss_of_every_drive_in_turn() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(5)).await;
+        let sim = Sim::start(Shape::with_drives(5).small_chunks()).await;
         sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
         sim.rest(5).await;
 
@@ -83,7 +83,7 @@ fn what_was_freed_while_its_holder_was_away_is_erased_when_that_returns() {
 #[test]
 fn a_fork_outlasts_its_parent_and_a_stop_of_the_whole_cluster() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(5)).await;
+        let sim = Sim::start(Shape::with_drives(5).small_chunks()).await;
         sim.cache(0).open("parent").await?.append(blocks(0..100)).await?;
         sim.rest(5).await;
         sim.cache(0).fork("parent", "child", None).await?;
@@ -101,7 +101,9 @@ fn a_fork_outlasts_its_parent_and_a_stop_of_the_whole_cluster() {
 #[test]
 fn a_transient_host_without_drives_writes_to_those_of_the_others() {
     story(async || {
-        let sim = Sim::start(Shape { other_disk_bytes: [(4, 0)].into(), ..Shape::with_drives(5) }).await;
+        let sim =
+            Sim::start(Shape { other_disk_bytes: [(4, 0)].into(), ..Shape::with_drives(5).small_chunks() })
+                .await;
         sim.terminate(4).await?;
         sim.add_arg(4, "--transient");
         sim.restart(4);
@@ -163,7 +165,7 @@ fn a_stop_of_the_cluster_has_a_transient_host_write_before_its_own_signal() {
 #[test]
 fn a_drive_that_fails_while_nobody_uses_it_is_made_up_for() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(5)).await;
+        let sim = Sim::start(Shape::with_drives(5).small_chunks()).await;
         sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
         sim.rest(5).await;
         sim.flush_memory().await?;

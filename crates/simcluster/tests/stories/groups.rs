@@ -13,7 +13,7 @@ const CHUNKS: u64 = 2;
 
 /// Host 0 has written a session. The long lease makes an idle cluster quick to simulate.
 async fn with_a_session(shape: Shape) -> Result<Sim> {
-    let sim = Sim::start(shape.arg("--lease=2s")).await;
+    let sim = Sim::start(shape.small_chunks().arg("--lease=2s")).await;
     sim.cache(0).open("agent").await?.append(blocks(0..BLOCKS)).await?;
     sim.rest(5).await;
     Ok(sim)
@@ -137,7 +137,7 @@ fn a_host_that_is_cut_off_from_etcd_follows_fragments_to_their_new_holder() {
 #[test]
 fn what_is_written_without_etcd_and_with_a_holder_dead_is_made_whole_later() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(4).arg("--lease=2s")).await;
+        let sim = Sim::start(Shape::with_drives(4).small_chunks().arg("--lease=2s")).await;
         let owner = sim.owner_of("agent", 0).await?;
         let dead = (1..4).find(|it| *it != owner).context("there are four")?;
         sim.lose_power(dead);

@@ -21,7 +21,7 @@ fn on_drives(sim: &Sim) -> Result<BTreeSet<u64>> {
 #[test]
 fn a_chunk_that_hops_between_shards_stays_whole_although_a_holder_hears_of_no_fork() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(4).arg("--repair-after=1h")).await;
+        let sim = Sim::start(Shape::with_drives(4).small_chunks().arg("--repair-after=1h")).await;
         sim.cache(0).open("hop-0").await?.append(blocks(0..100)).await?;
         sim.rest(5).await;
 

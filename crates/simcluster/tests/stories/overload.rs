@@ -99,13 +99,13 @@ fn a_key_whose_shard_is_silent_is_unknown_and_not_absent() {
 #[test]
 fn a_losing_put_stores_nothing_while_the_winners_shard_is_silent() {
     story(async || {
-        let sim = Sim::start(Shape::in_memory(6).arg("--lease=60s")).await;
+        let sim = Sim::start(Shape::in_memory(6).arg("--chunk-size=8KiB").arg("--lease=60s")).await;
         let first = number_owned_by(&sim, 2, 0).await?;
         let second_chunk = KeyId::of(sim.cache(0).namespace(), key(first + 64).as_bytes());
         let map = sim.client(0).map().await?;
         assert_ne!(map.owner_of(second_chunk.slot()).unwrap().name.as_str(), sim.name(2));
         let sized = |len| Vec::from_iter((first..first + 80).map(|number| block(number, len)));
-        let winners = sim.cache(0).put(sized(64)).await?;
+        let winners = sim.cache(0).put(sized(127)).await?;
         let _view = sim.cache(1).resolve(&keys(first..first + 4)).await?;
         sim.cache(1).put_after(Some(key(first + 3)), blocks(900..901)).await?;
 

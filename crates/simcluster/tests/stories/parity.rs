@@ -4,7 +4,8 @@ use anyhow::Result;
 use tensorkeel_simcluster::{Shape, Sim, blocks, story};
 
 async fn outlasts(stripe: &str, hosts: usize, parity: usize) -> Result<()> {
-    let sim = Sim::start(Shape::with_drives(hosts).arg(&format!("--cache-stripe={stripe}"))).await;
+    let sim =
+        Sim::start(Shape::with_drives(hosts).small_chunks().arg(&format!("--cache-stripe={stripe}"))).await;
     sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
     sim.rest(5).await;
 

@@ -84,8 +84,11 @@ async fn an_etcd_member_that_rejoins_keeps_its_old_data_aside_and_votes_again() 
 
     let mut command = tensorkeel(&rejoin).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let mut advice = BufReader::new(command.stderr.take().unwrap()).lines();
+    let mut said = String::new();
     let initial_cluster = loop {
-        let line = advice.next_line().await?.context("it never said how to start the member")?;
+        let line = advice.next_line().await?;
+        let line = line.with_context(|| format!("it never said how to start the member, only: {said}"))?;
+        said += &line;
         if let Some(value) = line.split_whitespace().find_map(|flag| flag.strip_prefix("--initial-cluster="))
         {
             break value.to_owned();
