@@ -390,7 +390,7 @@ impl Engine {
         let _allowance = self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         let mut draft = self.new_draft(&lens, session, deadline).await?;
         let copy = move || {
-            draft.blocks_mut().zip(blocks).for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at)));
+            draft.copy_from(&chunk, blocks);
             draft
         };
         let draft = reading(bytes as u32, copy).await?;
