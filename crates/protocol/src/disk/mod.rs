@@ -39,8 +39,8 @@ pub use deferred::{Deferred, is_milestone};
 pub use health::{Condition, Fill, Health, PING_INTERVAL, Report, STRAGGLER_TIME, Standing};
 pub use latecomers::Latecomers;
 pub use marks::{
-    Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Tally,
-    Witness,
+    Age, Ask, Claim, Eviction, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored,
+    Tally, Witness,
 };
 pub use passes::{Due, Outline, Passes, Reminder, Unsettled};
 pub use planner::{

@@ -20,6 +20,7 @@ use super::holder::Holder;
 use super::listings::MarkCalls;
 use crate::clock::Clock;
 use crate::directory::Directory;
+use crate::store::blocking::spawn_blocking;
 
 const OWNERS_AT_ONCE: usize = 8;
 /// After each owner, so that a round of many takes no more than a small part of the control thread.
@@ -177,8 +178,11 @@ impl Marks {
             let (began, over_quota) = (Instant::now(), self.holder.over_quota());
             if !over_quota.is_empty() {
                 self.refresh().await;
+                let holder = self.holder.clone();
+                let enforce =
+                    move || over_quota.iter().for_each(|(it, before)| holder.enforce_quota(it, *before));
+                drop(spawn_blocking(enforce).await);
             }
-            over_quota.iter().for_each(|(namespace, before)| self.holder.enforce_quota(namespace, *before));
             took = began.elapsed();
         }
     }

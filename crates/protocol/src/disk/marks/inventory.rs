@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, Namespace, Slot, Stripe};
 
 use self::claimants::Claimants;
+pub use self::eviction::Eviction;
 use self::parts::Parts;
 use super::mirror::Mirror;
 use super::pace::MAX_PERIOD;

@@ -1,6 +1,7 @@
 //! The fragments on this node's drives. [`Inventory`] decides what stays.
 //!
-//! Any thread may call it. Methods that block say so, and none holds the lock meanwhile.
+//! Any thread may call it. Methods that block say so, and none holds the lock meanwhile. The control thread needs that
+//! lock for every search, so work that grows with the holder takes it for one slice at a time.
 
 mod lives;
 mod quotas;
@@ -14,12 +15,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tensorkeel_core::{ChunkId, Digest, Stripe};
 use tensorkeel_disk::{Contents, Drives, Options, RecordId, Usage};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Claim, Condition, Fill, FragmentId, Holdings, Inventory, RecordKey, Report, WriteBudget,
+    Claim, Condition, Eviction, Fill, FragmentId, Holdings, Inventory, RecordKey, Report, WriteBudget,
 };
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
@@ -41,10 +42,12 @@ pub(super) struct Holder {
     drive_count: u32,
     /// Set once the files have been read, to nothing if they cannot be used or there are none.
     drives: OnceLock<Option<Drives>>,
+    /// Held by whoever evicts for room. It is locked before the state.
+    eviction: Mutex<Eviction>,
     state: Mutex<State>,
     writes: AtomicUsize,
     repairs: AtomicUsize,
-    /// How often a write has evicted. It changes under the lock.
+    /// How often a write has evicted. It changes under the lock of the eviction.
     evictions: AtomicU32,
     /// The size of the writes under way that evict nothing.
     arriving_bytes: AtomicU64,
@@ -85,6 +88,7 @@ impl Holder {
             clock,
             drive_count,
             drives,
+            eviction: Mutex::default(),
             state,
             writes,
             repairs: AtomicUsize::new(0),
@@ -196,6 +200,8 @@ impl Holder {
         );
         // Under the lock, so that no write takes one of them for present meanwhile.
         self.drives().filter(|_| !records.is_empty()).inspect(|drives| drives.remove(&records));
+        // Or the next slice would take it again before a waiting thread has woken.
+        MutexGuard::unlock_fair(state);
         outcome
     }
 

@@ -5,14 +5,17 @@ use std::time::{Duration, Instant};
 
 use tensorkeel_core::Namespace;
 use tensorkeel_disk::{Drives, Record, Usage, WriteError};
+use tensorkeel_protocol::disk::Eviction;
 use tracing::warn;
 
 use super::Holder;
 use super::quotas::Sizes;
 use crate::store::disk::wire::{Receipt, Refusal};
 
-/// Eviction begins when less than one part in this many would be free, and frees half as much again.
+/// Eviction begins when less than one part in this many would be free, and frees up to half as much again.
 pub(super) const HEADROOM: u64 = 32;
+/// A write that has its own room evicts for those that follow, for at most this many slices.
+const MAX_FURTHER_SLICES: usize = 16;
 /// How often a write evicts before it is refused.
 const MAX_ATTEMPTS: usize = 3;
 /// For how long records are moved before the task that drives it gets a turn.
@@ -48,18 +51,19 @@ impl Holder {
         }
         let (mut attempts, mut full_since) = (0, None);
         while attempts < MAX_ATTEMPTS {
-            // Under the lock, or each write that arrives during an eviction would repeat it.
-            let (evictions, freed) = self.change(|inventory| {
+            let (evictions, freed) = {
+                // Under this lock, or each write that arrives during an eviction would repeat it.
+                let mut eviction = self.eviction.lock();
                 let lack =
                     (drives.usage().used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
                 // If room lacks, another write has taken what was freed. Otherwise it is only too scattered.
                 let is_still_full = lack == 0 && full_since == Some(self.evictions.load(Ordering::Relaxed));
                 // Files that shrink may lack far more than should be evicted at once.
                 let shortfall = if is_still_full { bytes } else { lack.min(bytes + headroom) };
-                let freed = (shortfall > 0).then(|| inventory.evict(shortfall + headroom / 2, None));
+                let freed = (shortfall > 0).then(|| self.evict(&mut eviction, shortfall, headroom / 2));
                 let count = u32::from(freed > Some(0));
                 (self.evictions.fetch_add(count, Ordering::Relaxed).wrapping_add(count), freed)
-            });
+            };
             if freed == Some(0) && full_since.is_some() {
                 break;
             }
@@ -76,6 +80,16 @@ impl Holder {
         Err(Refusal::Unable)
     }
 
+    /// Releases `bytes`, and as much of `further_bytes` as takes little time. Returns how much that was. It blocks.
+    pub(super) fn evict(&self, eviction: &mut Eviction, bytes: u64, further_bytes: u64) -> u64 {
+        self.look(|inventory| eviction.begin(bytes + further_bytes, inventory));
+        let mut further_slices = 0;
+        while further_slices < MAX_FURTHER_SLICES && self.change(|inventory| eviction.slice(inventory)) {
+            further_slices += usize::from(eviction.released_bytes() >= bytes);
+        }
+        eviction.released_bytes()
+    }
+
     /// Drops some duplicates, or else brings files that are longer than their share a little closer to it.
     /// Returns whether to go on at once. It blocks.
     pub(in crate::store::disk) fn shrink(&self) -> bool {
@@ -87,8 +101,7 @@ impl Holder {
             }
             return true;
         }
-        // In small steps, since it holds the lock.
-        let evict = || self.change(|inventory| inventory.evict(headroom / 2, None)) > 0;
+        let evict = || self.evict(&mut self.eviction.lock(), 1, headroom / 2) > 0;
         if drives.usage().used_bytes + headroom > drives.usage().capacity_bytes && evict() {
             return true;
         }
@@ -113,12 +126,13 @@ impl Holder {
     }
 
     /// Evicts what `namespace` has beyond its quota. What has been written since that count was `before` may have been freed, and does not count yet.
+    /// It blocks.
     pub(in crate::store::disk) fn enforce_quota(&self, namespace: &Namespace, before: u64) {
         let state = self.state.lock();
         let excess = state.quotas.excess(namespace, before, &state.inventory);
         drop(state);
         if excess > 0 {
-            self.change(|inventory| inventory.evict(excess, Some(namespace)));
+            self.evict(&mut Eviction::within(namespace.clone()), excess, 0);
         }
     }
 }

@@ -83,7 +83,7 @@ fn writes_that_arrive_during_an_eviction_do_not_each_repeat_it() {
     write(999, &vec![0; (limit - holder.usage().used_bytes) as usize - 100]).unwrap();
 
     thread::scope(|scope| {
-        let evicting = holder.state.lock();
+        let evicting = holder.eviction.lock();
         (1000..1008).for_each(|number| drop(scope.spawn(move || write(number, &[0; 1000]).unwrap())));
         while holder.writes.load(Ordering::Relaxed) < 8 {
             thread::yield_now();
@@ -130,7 +130,7 @@ fn a_holder_hears_of_a_pin_with_the_first_fragment() {
     pinned.claim.is_pinned = true;
     let (_dir, holder) = holder_of(&pinned);
 
-    assert_eq!(holder.change(|inventory| inventory.evict(u64::MAX, None)), 0);
+    assert_eq!(holder.evict(&mut Eviction::default(), u64::MAX, 0), 0);
 }
 
 #[test]

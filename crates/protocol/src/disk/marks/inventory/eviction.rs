@@ -2,98 +2,216 @@
 //!
 //! First goes what a census has missed, and then the least recently used record, from its tail. A chunk that several
 //! records list has the turn of the latest. Holders get the same ages from the marks, and so evict the same chunks.
+//!
+//! Nothing here takes time in proportion to the holder. The order is drawn up a slice at a time, and then serves many
+//! evictions. It may be out of date by then, so it only proposes: each turn is checked against the inventory when it comes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeSet;
+use std::ops::Bound::{self, Excluded, Unbounded};
 use std::time::Duration;
 
 use tensorkeel_core::Namespace;
 
-use super::{Age, Fingerprint, Inventory, RecordKey, Stored};
+use super::{Age, Doubt, Fingerprint, Inventory, RecordKey, Stored};
 use crate::Time;
 
 /// By about this much the holders of a chunk differ on when it was last used.
 const AGE_SKEW: Duration = Duration::from_secs(1);
 /// A sample is taken from no more fragments than this.
 const MAX_SAMPLED: usize = 1 << 17;
+/// An order is drawn up anew once one part in this many of the holder has gone by it. It knows nothing that came later.
+const RENEWAL_DIVISOR: u64 = 64;
+
+/// The order of eviction in one [`Inventory`], and how far it has come. [Begin](Self::begin), and then take [slices](Self::slice).
+///
+/// It spares all that is pinned or may be. Within a namespace it also spares new chunks until they have a mark, since no
+/// write waits for that room.
+#[derive(Debug, Default)]
+pub struct Eviction {
+    within: Option<Namespace>,
+    wanted_bytes: u64,
+    released_bytes: u64,
+    /// The order has been drawn up since the eviction began, so nothing is left when it ends.
+    is_order_new: bool,
+    order: Order,
+}
+
+#[derive(Debug, Default)]
+struct Order {
+    stage: Stage,
+    turns: BTreeSet<Turn>,
+    /// The chunks that no mark lists and no census has missed, by their witnesses and positions.
+    unmarked: BTreeSet<(RecordKey, u32, Fingerprint)>,
+    /// The witnesses of what a restart has found. A shard that is down may have a pinned fork of that.
+    unheard: BTreeSet<RecordKey>,
+    released_bytes: u64,
+}
+
+/// What the order has yet to take in.
+#[derive(Debug, Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Everything,
+    DoubtsAfter(Fingerprint),
+    Records(Bound<RecordKey>),
+    Nothing,
+}
 
 /// What is left of a record, or of the chunks that are in doubt for one.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn {
     /// The latest use of its last chunk, or of any that came after that. A tail is of no use without its head.
     used: Age,
     /// That of its last chunk. Of a fork and its parent, neither gives up a shared head before the other's tail.
     position: Reverse<u32>,
     record: RecordKey,
-    is_marked: bool,
-    len: usize,
+    /// The tag of its mark, and how many of that one's chunks are left.
+    marked: Option<(u64, usize)>,
+}
+
+impl Eviction {
+    /// A slice looks at this many chunks or records.
+    pub const SLICE: usize = 128;
+
+    /// One that releases only what `namespace` covers.
+    pub fn within(namespace: Namespace) -> Self {
+        Self { within: Some(namespace), ..Self::default() }
+    }
+
+    /// Sets out to release about `bytes`.
+    pub fn begin(&mut self, bytes: u64, inventory: &Inventory) {
+        (self.wanted_bytes, self.released_bytes, self.is_order_new) = (bytes, 0, false);
+        let held_bytes = inventory.namespaces().map(|(_, bytes)| bytes).sum::<u64>();
+        if self.order.released_bytes >= held_bytes / RENEWAL_DIVISOR {
+            self.renew();
+        }
+    }
+
+    /// How much it has released since it began.
+    pub fn released_bytes(&self) -> u64 {
+        self.released_bytes
+    }
+
+    /// Goes on for a moment. Returns whether to call it again. The inventory may change in between.
+    pub fn slice(&mut self, inventory: &mut Inventory) -> bool {
+        !inventory.awaits_pins()
+            && (0..Self::SLICE).all(|_| self.released_bytes < self.wanted_bytes && self.step(inventory))
+    }
+
+    fn renew(&mut self) {
+        (self.order, self.is_order_new) = (Order::default(), true);
+    }
+
+    /// Returns `false` if nothing more can go.
+    fn step(&mut self, inventory: &mut Inventory) -> bool {
+        match self.order.stage {
+            Stage::Everything => self.take_in_doubt(Unbounded, inventory),
+            Stage::DoubtsAfter(chunk) => self.take_in_doubt(Excluded(chunk), inventory),
+            Stage::Records(from) => {
+                let next = inventory.mirror.records.range((from, Unbounded)).next().map(|(key, _)| *key);
+                self.order.turns.extend(next.and_then(|key| Turn::of_marked(key, inventory)));
+                self.order.stage = next.map_or(Stage::Nothing, |key| Stage::Records(Excluded(key)));
+            }
+            Stage::Nothing => match self.order.turns.pop_first() {
+                Some(turn) => {
+                    let next = self.take_turn(turn, inventory);
+                    self.order.turns.extend(next);
+                }
+                None if self.is_order_new => return false,
+                None => self.renew(),
+            },
+        }
+        true
+    }
+
+    fn take_in_doubt(&mut self, from: Bound<Fingerprint>, inventory: &mut Inventory) {
+        let Some((&chunk, &doubt)) = inventory.doubts.range((from, Unbounded)).next() else {
+            self.order.stage = Stage::Records(Unbounded);
+            return;
+        };
+        self.order.stage = Stage::DoubtsAfter(chunk);
+        if doubt.is_missed() && self.covers(chunk, inventory) {
+            self.release(chunk, inventory);
+        } else if self.is_unmarked(chunk, &doubt, inventory) {
+            self.order.unmarked.insert((doubt.witness, inventory.position(chunk), chunk));
+            self.order.unheard.extend(doubt.is_unheard().then_some(doubt.witness));
+            self.order.turns.insert(Turn::first(doubt.witness, Age::default(), None));
+        }
+    }
+
+    /// Deals with the last chunk of `turn`, and returns the record's next turn.
+    fn take_turn(&mut self, mut turn: Turn, inventory: &mut Inventory) -> Option<Turn> {
+        let (position, chunk, is_proposed) = match turn.marked {
+            Some((tag, len)) => {
+                let record = inventory.mirror.records.get(&turn.record)?;
+                if record.tag != tag || record.used > turn.used {
+                    return Turn::of_marked(turn.record, inventory);
+                }
+                let chunk = *record.chunks.get(len.checked_sub(1)?)?;
+                (inventory.position(chunk), chunk, true)
+            }
+            None => {
+                let all = (turn.record, 0, Fingerprint(0))..=(turn.record, u32::MAX, Fingerprint(u64::MAX));
+                let &(_, position, chunk) = self.order.unmarked.range(all).next_back()?;
+                if self.order.unheard.contains(&turn.record) {
+                    turn.used = Age(u64::MAX);
+                }
+                let doubt = inventory.doubts.get(&chunk);
+                (position, chunk, doubt.is_some_and(|it| self.is_unmarked(chunk, it, inventory)))
+            }
+        };
+        if let Some(used) = inventory.last_use(chunk).filter(|_| is_proposed && !inventory.is_pinned(chunk)) {
+            if !self.covers(chunk, inventory) {
+                return None;
+            }
+            (turn.used, turn.position) = (used.max(turn.used), Reverse(position));
+            if self.order.turns.first().is_some_and(|other| *other < turn) {
+                return Some(turn);
+            }
+            self.release(chunk, inventory);
+            inventory.note_eviction(turn, self.within.as_ref());
+        }
+        match &mut turn.marked {
+            Some((_, len)) => *len -= 1,
+            None => _ = self.order.unmarked.remove(&(turn.record, position, chunk)),
+        }
+        Some(turn)
+    }
+
+    fn release(&mut self, chunk: Fingerprint, inventory: &mut Inventory) {
+        let bytes = inventory.release(chunk);
+        self.released_bytes += bytes;
+        self.order.released_bytes += bytes;
+    }
+
+    fn covers(&self, chunk: Fingerprint, inventory: &Inventory) -> bool {
+        self.within.as_ref().is_none_or(|within| {
+            let first = inventory.of_fingerprint(chunk).next();
+            first.is_some_and(|(_, held)| within.covers(&inventory.namespaces[held.namespace as usize].0))
+        })
+    }
+
+    /// Whether no mark lists `chunk`, and it may go all the same.
+    fn is_unmarked(&self, chunk: Fingerprint, doubt: &Doubt, inventory: &Inventory) -> bool {
+        let is_spared = doubt.is_claimed() && (doubt.is_found || self.within.is_some());
+        !is_spared && !inventory.mirror.lists(chunk)
+    }
+}
+
+impl Turn {
+    fn first(record: RecordKey, used: Age, marked: Option<(u64, usize)>) -> Self {
+        Self { used, position: Reverse(u32::MAX), record, marked }
+    }
+
+    /// A pinned record has none.
+    fn of_marked(key: RecordKey, inventory: &Inventory) -> Option<Self> {
+        let record = inventory.mirror.records.get(&key).filter(|it| !it.is_pinned)?;
+        Some(Self::first(key, record.used, Some((record.tag, record.chunks.len()))))
+    }
 }
 
 impl Inventory {
-    /// Releases about `bytes`, `within` one namespace or all. Returns how much that was.
-    ///
-    /// It spares all that is pinned or may be. `within` a namespace it also spares new chunks until they have a mark,
-    /// since no write waits for that room.
-    pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
-        let places =
-            Vec::from_iter(self.namespaces.iter().map(|(it, _)| within.is_none_or(|all| all.covers(it))));
-        if self.awaits_pins() || !places.contains(&true) {
-            return 0;
-        }
-        let is_within = |this: &Self, chunk| {
-            let first = this.of_fingerprint(chunk).next();
-            first.is_some_and(|(_, held)| places[held.namespace as usize])
-        };
-        let mut released = 0;
-        let missed =
-            self.doubts.iter().filter(|(chunk, doubt)| doubt.is_missed() && is_within(self, **chunk));
-        let size = |chunk| self.of_fingerprint(chunk).map(|(_, held)| u64::from(held.bytes)).sum::<u64>();
-        let missed = missed.map(|(chunk, _)| *chunk).take_while(|chunk| {
-            let before = released;
-            released += size(*chunk);
-            before < bytes
-        });
-        released = Vec::from_iter(missed).into_iter().map(|chunk| self.release(chunk)).sum();
-        if released >= bytes {
-            return released;
-        }
-
-        let unmarked = self.unmarked(within.is_none());
-        let turn = |used, record, is_marked, len| {
-            Reverse(Turn { used, position: Reverse(u32::MAX), record, is_marked, len })
-        };
-        let marked = self.mirror.records.iter().filter(|(_, record)| !record.is_pinned);
-        let marked = marked.map(|(key, record)| turn(record.used, *key, true, record.chunks.len()));
-        let others = unmarked.iter().map(|(key, (used, chunks))| turn(*used, *key, false, chunks.len()));
-        let mut turns = BinaryHeap::from_iter(marked.chain(others));
-        while released < bytes
-            && let Some(Reverse(turn)) = turns.pop()
-        {
-            let chunks = match turn.is_marked {
-                true => &self.mirror.records[&turn.record].chunks[..turn.len],
-                false => &unmarked[&turn.record].1[..turn.len],
-            };
-            let is_evictable = |it: &Fingerprint| self.last_use(*it).is_some() && !self.is_pinned(*it);
-            let last = chunks.iter().rposition(is_evictable);
-            let Some(last) = last.filter(|last| is_within(self, chunks[*last])) else { continue };
-            let (chunk, position) = (chunks[last], self.position(chunks[last]));
-            let used = self.last_use(chunk).map_or(turn.used, |used| used.max(turn.used));
-            let mut next = Turn { used, position: Reverse(position), len: last + 1, ..turn };
-            if turns.peek().is_none_or(|Reverse(other)| next <= *other) {
-                released += self.release(chunk);
-                self.evicted.insert(turn.record.slot());
-                self.evictions = self.evictions.wrapping_add(1);
-                if used < Age(u64::MAX) {
-                    let horizon = self.horizons.entry(within.cloned()).or_default();
-                    *horizon = used.max(*horizon);
-                }
-                next.len = last;
-            }
-            turns.push(Reverse(next));
-        }
-        released
-    }
-
     /// Up to `count` fragments of each of `scopes`, with how long they have been idle. Pinned ones never are.
     ///
     /// Their ids are digests, so the first are as good as any.
@@ -129,22 +247,13 @@ impl Inventory {
         horizons.filter_map(|it| self.horizons.get(&it)).all(|horizon| used > horizon.after(AGE_SKEW))
     }
 
-    /// The chunks that no mark lists and no census has missed, by their witnesses and in their order, with the witness's last use.
-    fn unmarked(&self, with_claimed: bool) -> BTreeMap<RecordKey, (Age, Vec<Fingerprint>)> {
-        let mut unmarked = BTreeMap::<_, (_, Vec<_>)>::new();
-        for (&chunk, doubt) in &self.doubts {
-            let is_spared = doubt.is_claimed() && (doubt.is_found || !with_claimed);
-            if !is_spared && !self.mirror.lists(chunk) {
-                let (used, chunks) = unmarked.entry(doubt.witness).or_default();
-                // A shard that is down may have a pinned fork of what was found.
-                *used = if doubt.is_unheard() { Age(u64::MAX) } else { *used };
-                chunks.push(chunk);
-            }
+    fn note_eviction(&mut self, turn: Turn, within: Option<&Namespace>) {
+        self.evicted.insert(turn.record.slot());
+        self.evictions = self.evictions.wrapping_add(1);
+        if turn.used < Age(u64::MAX) {
+            let horizon = self.horizons.entry(within.cloned()).or_default();
+            *horizon = turn.used.max(*horizon);
         }
-        unmarked
-            .values_mut()
-            .for_each(|(_, chunks)| chunks.sort_by_cached_key(|chunk| self.position(*chunk)));
-        unmarked
     }
 
     fn position(&self, chunk: Fingerprint) -> u32 {

@@ -102,7 +102,7 @@ impl Run {
             let is_shown = |number: u32| !holder.holdings(&[chunk(number)]).fragments.is_empty();
             let is_victim = |it: &u32| is_shown(*it) && !holder.passed_on(now, chunk(*it), key(0)).is_pinned;
             let has_victim = !holder.awaits_pins() && self.labels.keys().any(is_victim);
-            if self.world.holder.evict(1, None) == 0 {
+            if self.world.evict(1, None).0 == 0 {
                 return if has_victim { Err("full drives took no write".into()) } else { Ok(()) };
             }
             self.reached.extend(self.is_dead().then_some(Reached::EvictionBesideDeadShard));

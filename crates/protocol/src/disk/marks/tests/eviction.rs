@@ -6,7 +6,7 @@ impl World {
     /// The order in which all that may go does.
     fn evictions(&mut self, within: Option<&Namespace>) -> Vec<u32> {
         let mut order = Vec::new();
-        while self.holder.evict(1, within) > 0 {
+        while self.evict(1, within).0 > 0 {
             let released = self.holder.take_released();
             order.extend((0..10).filter(|it| released.iter().any(|id| id.chunk == chunk(*it))));
         }
@@ -23,7 +23,7 @@ fn what_was_freed_goes_first_and_then_the_idlest_record_from_its_tail_and_a_pinn
     world.records.get_mut(&4).unwrap().chunks.pop();
     world.rounds(1);
 
-    assert_eq!(world.holder.evict(1000, Some(&Namespace::new("other").unwrap())), 0);
+    assert_eq!(world.evict(1000, Some(&Namespace::new("other").unwrap())).0, 0);
     assert_eq!(world.evictions(None), [9, 5, 4, 7, 6, 8, 3, 2]);
 }
 
@@ -193,4 +193,62 @@ fn a_pin_ends_although_forks_claim_its_chunk_during_every_census() {
     world.end(round);
 
     assert_eq!(world.evictions(None), [0]);
+}
+
+/// 2,000 records of ten chunks, the first of which is the idlest.
+fn large_world() -> World {
+    let mut world = World::new();
+    for record in 0..2000 {
+        world.records.entry(record).or_default().used = world.now;
+        world.append(record, (0..10).map(|it| 10 * record as u32 + it));
+    }
+    world.rounds(1);
+    world
+}
+
+#[test]
+fn no_slice_grows_with_the_holder_and_one_order_serves_many_evictions() {
+    let mut world = large_world();
+    assert_eq!(world.evict(BYTES, None), (BYTES, 2000_usize.div_ceil(Eviction::SLICE)));
+    assert!((0..300).all(|_| world.evict(BYTES, None) == (BYTES, 1)));
+    world.holder.take_released();
+
+    world.eviction.begin(u64::MAX, &world.holder);
+    while world.eviction.slice(&mut world.holder) {
+        assert!(world.holder.take_released().len() <= Eviction::SLICE);
+    }
+
+    assert_eq!(world.holder.fragment_count(), 0);
+}
+
+#[test]
+fn an_order_that_is_kept_yields_to_later_uses_pins_and_appends() {
+    let mut world = large_world();
+    world.evict(BYTES, None);
+    world.holder.renew(world.now, &[chunk(8)]);
+    world.pin(1, true);
+    world.claim(1);
+    world.pin(2, true);
+    world.fork(3, 2001, 10);
+    world.pin(2001, true);
+    world.records.get_mut(&4).unwrap().chunks.push(20_000);
+    world.holder.add(world.now, &stored(20_000), Claim { idle: Some(Claim::NO_USE), ..Claim::of(key(4)) });
+    world.rounds(1);
+    world.holder.take_released();
+
+    assert_eq!(world.evict(2 * BYTES, None), (2 * BYTES, 1));
+
+    assert_eq!(world.holder.take_released(), [20_000, 49].map(|it| stored(it).id));
+}
+
+#[test]
+fn an_order_that_has_run_out_is_drawn_up_anew_before_a_write_is_refused() {
+    let mut world = large_world();
+    (1..2000).for_each(|record| world.pin(record, true));
+    world.rounds(1);
+    assert_eq!(world.evict(u64::MAX, None).0, 10 * BYTES);
+
+    world.append(2000, [20_000]);
+
+    assert_eq!(world.evict(u64::MAX, None).0, BYTES);
 }

@@ -45,6 +45,7 @@ struct World {
     records: Records,
     health: [Health; SHARDS as usize],
     holder: Inventory,
+    eviction: Eviction,
     /// How many questions have been asked, and how many chunks their answers have named.
     traffic: (usize, usize),
 }
@@ -84,7 +85,15 @@ impl World {
         (0..SHARDS).for_each(|shard| _ = topology.learn_config(&config(shard)));
         let (holder, health) =
             (Inventory::starting_at(Duration::from_secs(1000)), std::array::from_fn(|_| Health::Up));
-        Self { now: Time::default(), topology, records: Records::new(), health, holder, traffic: (0, 0) }
+        Self {
+            now: Time::default(),
+            topology,
+            records: Records::new(),
+            health,
+            holder,
+            eviction: Eviction::default(),
+            traffic: (0, 0),
+        }
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -180,6 +189,15 @@ impl World {
         self.traffic = (0, 0);
         (0..count).for_each(|_| self.end(self.begin()));
         self.traffic
+    }
+
+    /// Returns how much has gone, and in how many slices.
+    fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> (u64, usize) {
+        let mut for_quota = within.cloned().map(Eviction::within);
+        let eviction = for_quota.as_mut().unwrap_or(&mut self.eviction);
+        eviction.begin(bytes, &self.holder);
+        let slices = (1..).find(|_| !eviction.slice(&mut self.holder)).unwrap();
+        (eviction.released_bytes(), slices)
     }
 
     /// The chunks among the first ten that a reader is told of.
