@@ -40,7 +40,7 @@ pub use health::{Condition, Fill, Health, PING_INTERVAL, Report, STRAGGLER_TIME,
 pub use latecomers::Latecomers;
 pub use marks::{
     Age, Ask, Claim, Eviction, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored,
-    Tally, Witness,
+    Tally, Witness, Witnesses,
 };
 pub use passes::{Due, Outline, Passes, Reminder, Unsettled};
 pub use planner::{

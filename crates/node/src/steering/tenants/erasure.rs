@@ -95,7 +95,7 @@ impl Tenants {
         }
         if self.is_erasing_after(tenant, async || self.writes.borrow().contains_key(tenant), deadline).await?
         {
-            self.store.disks().erase_within(tenant.root());
+            self.store.disks().erase_within(tenant.root(), || self.rules.of_tenant(tenant).is_erasing).await;
         }
         Ok(())
     }

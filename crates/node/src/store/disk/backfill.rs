@@ -3,9 +3,12 @@
 //! Only the node that appends a chunk queues it. It may die first, or drop the chunk because that session was freed.
 //! So whoever forks the chunk, stores it again or takes its session over looks for it on the drives, and writes it if
 //! nobody else does. Until then memory takes it for unwritten. Each look is also the session's claim to the chunk.
+//!
+//! Hundreds of forks of one context all claim it from the same holders. So a fork looks at once only for the chunks that
+//! may not be on the drives. Its other looks wait for their turn, which comes within five seconds.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +19,10 @@ use tensorkeel_protocol::disk::{Claim, Goal, RecordKey, Reference};
 use tensorkeel_protocol::residency::Class;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::locator::{Locator, Scope};
+use super::wire::MAX_ITEMS;
 use super::writer::Writer;
 use crate::store::{Cached, Memory};
 
@@ -27,6 +31,11 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// Meanwhile the drives are asked this often.
 const INTERVAL: Duration = PATIENCE.checked_div(3).expect("that is not zero");
 
+/// The looks that can wait are this far apart for each chunk,
+const PAUSE_A_CHUNK: Duration = Duration::from_micros(100);
+/// unless the last would then wait for longer than this.
+const SPREAD: Duration = Duration::from_secs(5);
+
 /// The chunks that this node has yet to see on the drives.
 pub(super) struct Backfill {
     memory: Rc<Memory>,
@@ -34,6 +43,16 @@ pub(super) struct Backfill {
     writer: Rc<Writer>,
     unconfirmed: RefCell<BTreeMap<SessionId, Vec<Unconfirmed>>>,
     has_more: Notify,
+    /// The oldest first.
+    deferred: RefCell<VecDeque<Deferred>>,
+    has_deferred: Notify,
+}
+
+/// What one session has inherited, and nobody here doubts to be on the drives.
+struct Deferred {
+    session: SessionId,
+    chunks: VecDeque<(ChunkRef, Reference)>,
+    since: Instant,
 }
 
 struct Unconfirmed {
@@ -50,15 +69,28 @@ struct Unconfirmed {
 
 impl Backfill {
     pub(super) fn start(memory: Rc<Memory>, locator: Rc<Locator>, writer: Rc<Writer>) -> Rc<Self> {
-        let (unconfirmed, has_more) = Default::default();
-        let this = Rc::new(Self { memory, locator, writer, unconfirmed, has_more });
+        let (unconfirmed, has_more, deferred, has_deferred) = Default::default();
+        let this = Rc::new(Self { memory, locator, writer, unconfirmed, has_more, deferred, has_deferred });
+        spawn_local(this.clone().spread());
         spawn_local(this.clone().run());
         this
     }
 
     /// How many there are.
     pub(super) fn chunks(&self) -> usize {
-        self.unconfirmed.borrow().values().map(Vec::len).sum()
+        self.unconfirmed.borrow().values().map(Vec::len).sum::<usize>() + self.deferred_chunks()
+    }
+
+    /// As [`Self::push`], for a use of `chunks` that were appended earlier.
+    pub(super) fn inherit(&self, session: &SessionId, mut chunks: Vec<(ChunkRef, Reference)>) {
+        let doubtful = chunks.extract_if(.., |(chunk, _)| self.memory.is_unconfirmed(chunk.id));
+        self.push(session, doubtful.collect(), true);
+        if !chunks.is_empty() {
+            let deferred =
+                Deferred { session: session.clone(), chunks: chunks.into(), since: Instant::now() };
+            self.deferred.borrow_mut().push_back(deferred);
+            self.has_deferred.notify_one();
+        }
     }
 
     /// `chunks` have stripes, and their references are all of `session`.
@@ -85,6 +117,47 @@ impl Backfill {
         if let Some(left) = self.unconfirmed.borrow_mut().get_mut(session) {
             left.retain(|it| !it.reference.is_cut_by(as_of, blocks));
         }
+        for deferred in self.deferred.borrow_mut().iter_mut().filter(|it| it.session == *session) {
+            deferred.chunks.retain(|(_, reference)| !reference.is_cut_by(as_of, blocks));
+        }
+    }
+
+    fn deferred_chunks(&self) -> usize {
+        self.deferred.borrow().iter().map(|it| it.chunks.len()).sum()
+    }
+
+    async fn spread(self: Rc<Self>) {
+        loop {
+            match self.release_deferred() {
+                0 => self.has_deferred.notified().await,
+                count => sleep(self.pause_a_chunk() * count as u32).await,
+            }
+        }
+    }
+
+    /// Has as many looked for as one question takes. Returns how many those are.
+    fn release_deferred(&self) -> usize {
+        let (mut deferred, mut count) = (self.deferred.borrow_mut(), 0);
+        while count < MAX_ITEMS
+            && let Some(first) = deferred.front_mut()
+        {
+            let some = Vec::from_iter(first.chunks.drain(..first.chunks.len().min(MAX_ITEMS - count)));
+            count += some.len();
+            self.push(&first.session, some, true);
+            deferred.pop_front_if(|it| it.chunks.is_empty());
+        }
+        count
+    }
+
+    /// The longest with which each is in time.
+    fn pause_a_chunk(&self) -> Duration {
+        let (spread, mut before) =
+            (if self.writer.is_flushing() { Duration::ZERO } else { SPREAD }, MAX_ITEMS);
+        let in_time = |it: &Deferred| {
+            before += it.chunks.len();
+            spread.saturating_sub(it.since.elapsed()) / before as u32
+        };
+        self.deferred.borrow().iter().map(in_time).fold(PAUSE_A_CHUNK, Duration::min)
     }
 
     async fn run(self: Rc<Self>) {

@@ -46,6 +46,7 @@ pub(super) struct Marks {
     /// Somebody waits for the next round.
     is_demanded: Cell<bool>,
     demanded: Notify,
+    answered: Notify,
 }
 
 impl Marks {
@@ -56,8 +57,19 @@ impl Marks {
         holder: Arc<Holder>,
         calls: Rc<MarkCalls>,
     ) -> Rc<Self> {
-        let (begun, ended, is_demanded, demanded) = Default::default();
-        let this = Rc::new(Self { me, clock, directory, holder, calls, begun, ended, is_demanded, demanded });
+        let (begun, ended, is_demanded, demanded, answered) = Default::default();
+        let this = Rc::new(Self {
+            me,
+            clock,
+            directory,
+            holder,
+            calls,
+            begun,
+            ended,
+            is_demanded,
+            demanded,
+            answered,
+        });
         spawn_local(this.clone().run());
         spawn_local(this.clone().enforce_quotas());
         this
@@ -157,7 +169,25 @@ impl Marks {
             }
             self.ask(owner, round).await;
         };
-        stream::iter(owners.into_iter().enumerate()).for_each_concurrent(OWNERS_AT_ONCE, ask).await;
+        // No question waits for the answers before it to be applied, since an answer by itself confirms what was found.
+        let keep_applying = async {
+            loop {
+                self.answered.notified().await;
+                self.apply(round).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = stream::iter(owners.into_iter().enumerate()).for_each_concurrent(OWNERS_AT_ONCE, ask) => {}
+            () = keep_applying => {}
+        }
+        self.apply(round).await;
+    }
+
+    async fn apply(&self, round: &RefCell<Round>) {
+        while self.holder.change(|it| round.borrow().apply(self.clock.now(), it)) {
+            yield_now().await;
+        }
     }
 
     async fn ask(&self, owner: NodeId, round: &RefCell<Round>) {
@@ -167,6 +197,7 @@ impl Marks {
             let replies = self.calls.call(owner, question.clone(), Instant::now() + TIMEOUT).await;
             let (replies, now) = (replies.and_then(Result::ok).unwrap_or_default(), self.clock.now());
             self.holder.change(|it| round.borrow_mut().answered(now, owner, &question, replies, it));
+            self.answered.notify_one();
         }
     }
 

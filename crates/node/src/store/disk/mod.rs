@@ -58,7 +58,7 @@ use tensorkeel_protocol::disk::{
 };
 use tensorkeel_transport::Transport;
 use tokio::sync::oneshot;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::audit::Audit;
@@ -292,7 +292,7 @@ impl Disks {
 
     /// As of `stamp`, `session` lists `chunks` from position `at` on. They were appended earlier, perhaps to another session.
     pub(crate) fn inherited(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
-        self.backfill.push(session, striped(session, stamp, at, chunks), true);
+        self.backfill.inherit(session, striped(session, stamp, at, chunks));
     }
 
     /// Writes `chunks` of `session`, which are in memory, unless the drives have them or somebody else writes them soon.
@@ -457,8 +457,16 @@ impl Disks {
     }
 
     /// Erases the fragments of the namespaces that `scope` contains, without waiting for the marks.
-    pub(crate) fn erase_within(&self, scope: &Namespace) {
-        self.holder.change(|inventory| inventory.clear_within(scope));
+    ///
+    /// That takes a while, and ends early unless it `is_due` throughout.
+    pub(crate) async fn erase_within(&self, scope: &Namespace, is_due: impl Fn() -> bool) {
+        let mut last = None;
+        while is_due()
+            && let next @ Some(_) = self.holder.change(|it| it.clear_within(scope, last))
+        {
+            last = next;
+            yield_now().await;
+        }
     }
 
     /// The same once the drives are open. Returns whether they have erased those by `until`, or are at it without a fault.
@@ -467,9 +475,7 @@ impl Disks {
         while !is_known() && Instant::now() < until {
             sleep(FLUSH_POLL).await;
         }
-        if is_due() {
-            self.erase_within(scope);
-        }
+        self.erase_within(scope, is_due).await;
         let Some(drives) = self.holder.drives() else { return is_known() && !self.has_drives };
         let (was_known, holder) = (is_known(), self.holder.clone());
         // Only a try shows whether a drive takes writes. One that hangs would keep the thread.

@@ -1,8 +1,10 @@
 //! What a holder keeps: its fragments, beside the marks that say which are alive.
 
+mod arrivals;
 mod claimants;
 mod eviction;
 mod parts;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
@@ -12,12 +14,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, Namespace, Slot, Stripe};
 
+use self::arrivals::Arrivals;
 use self::claimants::Claimants;
 pub use self::eviction::Eviction;
 use self::parts::Parts;
+pub use self::witnesses::{Witness, Witnesses};
 use super::mirror::Mirror;
 use super::pace::MAX_PERIOD;
-use super::{Changes, Fingerprint, RecordKey, Span};
+use super::{Fingerprint, RecordKey, Span};
 use crate::disk::{Fragment, FragmentId, Holdings};
 use crate::{Safeguard, Time};
 
@@ -25,13 +29,15 @@ use crate::{Safeguard, Time};
 const MISSES: u8 = 2;
 /// For how long a silent shard holds that up. It may have a fork whose claim was lost.
 const PATIENCE: Duration = MAX_PERIOD.saturating_sub(Duration::from_secs(10));
-const DOUBTS_AT_ONCE: usize = 1024;
+/// Work that grows with the holder is done in slices of about this many. Each chunk costs some misses of the processor's caches.
+const CHUNKS_AT_ONCE: usize = 256;
 
 /// One holder's fragments. The chunk of each is listed by a mark, or else is in doubt.
 #[derive(Debug, Clone, Default)]
 pub struct Inventory {
     fragments: BTreeMap<FragmentId, Held>,
     mirror: Mirror,
+    arrivals: Arrivals,
     doubts: BTreeMap<Fingerprint, Doubt>,
     claimants: Claimants,
     parts: Parts,
@@ -100,17 +106,6 @@ pub struct Claim {
     pub is_pinned: bool,
     /// Since the chunks were last used, if a holder only passes them on. Otherwise this is a use.
     pub idle: Option<Duration>,
-}
-
-/// What some fragments are kept for.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Witness(Grounds);
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-enum Grounds {
-    Record(RecordKey),
-    Chunks(Vec<Fingerprint>),
-    Chunk(Fingerprint, RecordKey),
 }
 
 /// A census that has ended.
@@ -300,7 +295,8 @@ impl Inventory {
     pub fn holdings(&self, chunks: &[ChunkId]) -> Holdings {
         let mut holdings = Holdings::default();
         for (index, &chunk) in (0..).zip(chunks) {
-            match self.doubts.get(&chunk.into()).filter(|doubt| doubt.is_found) {
+            let is_hidden = |it: &&Doubt| it.is_found && !self.arrivals.lists(it.witness, chunk.into());
+            match self.doubts.get(&chunk.into()).filter(is_hidden) {
                 Some(doubt) => holdings.may_grow |= doubt.is_unheard(),
                 None => holdings.fragments.extend(self.of_chunk(chunk).map(|(id, _)| (index, id.fragment))),
             }
@@ -369,58 +365,6 @@ impl Inventory {
         self.freed_at
     }
 
-    /// What the fragments are kept for: pinned records first, and then the latest.
-    pub fn witnesses(&self) -> Vec<Witness> {
-        let records = self.mirror.records.iter().map(|(key, record)| (record.is_pinned, record.used, *key));
-        let mut records = Vec::from_iter(records);
-        records.sort_unstable_by(|a, b| b.cmp(a));
-        let unlisted = Vec::from_iter(self.doubts.keys().filter(|it| !self.mirror.lists(**it)).copied());
-        let doubts = unlisted.chunks(DOUBTS_AT_ONCE).map(|some| Grounds::Chunks(some.into()));
-        records.into_iter().map(|(.., key)| Grounds::Record(key)).chain(doubts).map(Witness).collect()
-    }
-
-    /// The next few chunks after those of `last`, whatever they are kept for.
-    ///
-    /// Chunks pass from record to record, so a walk through the [witnesses](Self::witnesses) can miss some. This one cannot.
-    pub fn witness_after(&self, last: Option<&Witness>) -> Option<Witness> {
-        let last = match last {
-            Some(Witness(Grounds::Chunks(chunks))) => chunks.last().copied(),
-            _ => None,
-        };
-        let ids =
-            self.fragments.range((last.map_or(Unbounded, |it| Excluded(it.first_fragment())), Unbounded));
-        let chunks = ids.map(|(id, _)| Fingerprint::from(id.chunk)).filter(|&chunk| Some(chunk) != last);
-        let chunks = Vec::from_iter(chunks.take(DOUBTS_AT_ONCE));
-        (!chunks.is_empty()).then_some(Witness(Grounds::Chunks(chunks)))
-    }
-
-    /// The fragments that are kept for `witness`, once for each stripe and with a record that lists it. None is about to be erased.
-    pub fn kept_for(&self, Witness(grounds): &Witness) -> Vec<(Stored, RecordKey)> {
-        let chunks: Vec<_> = match grounds {
-            Grounds::Record(key) => {
-                let record = self.mirror.records.get(key);
-                record.iter().flat_map(|record| &record.chunks).map(|chunk| (*chunk, *key)).collect()
-            }
-            Grounds::Chunks(chunks) => {
-                let alive = |chunk: &Fingerprint| match self.doubts.get(chunk) {
-                    Some(doubt) => (!doubt.is_missed()).then_some((*chunk, doubt.witness)),
-                    // A mark has named it meanwhile. Any record serves, since a census asks all shards.
-                    None => Some((*chunk, RecordKey::default())),
-                };
-                chunks.iter().filter_map(alive).collect()
-            }
-            Grounds::Chunk(chunk, _) if self.doubts.get(chunk).is_some_and(Doubt::is_missed) => Vec::new(),
-            Grounds::Chunk(chunk, key) => vec![(*chunk, *key)],
-        };
-        let fragments =
-            |(chunk, key)| self.of_fingerprint(chunk).map(move |(id, it)| (self.stored(*id, it), key));
-        let for_each_stripe = |(stored, key): (Stored, _)| {
-            self.stripes_of(stored.id).map(move |stripe| (Stored { stripe, ..stored.clone() }, key))
-        };
-        let chunks = chunks.into_iter().filter(|(chunk, _)| !self.parts.is_overdue(*chunk));
-        chunks.flat_map(fragments).flat_map(for_each_stripe).collect()
-    }
-
     /// What to tell a holder that is given a fragment of `chunk`, so that it keeps its place in the order of eviction.
     pub fn passed_on(&self, now: Time, chunk: ChunkId, record: RecordKey) -> Claim {
         let of_record = self.mirror.records.get(&record).map(|record| record.used);
@@ -465,11 +409,25 @@ impl Inventory {
         held.bytes.into()
     }
 
-    /// Releases the fragments of the namespaces that `scope` contains, whatever lists them.
-    pub fn clear_within(&mut self, scope: &Namespace) {
-        let is_within = Vec::from_iter(self.namespaces.iter().map(|(it, _)| scope.contains(it)));
-        let within = self.fragments.iter().filter(|(_, held)| is_within[held.namespace as usize]);
-        Vec::from_iter(within.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.remove(id));
+    /// Releases some fragments of the namespaces that `scope` contains, whatever lists them.
+    ///
+    /// It looks at a few that follow `after`. Returns the last, unless none is left.
+    pub fn clear_within(&mut self, scope: &Namespace, after: Option<FragmentId>) -> Option<FragmentId> {
+        let is_within =
+            Vec::from_iter(self.namespaces.iter().map(|(it, bytes)| *bytes > 0 && scope.contains(it)));
+        if !is_within.contains(&true) {
+            return None;
+        }
+        let (mut rest, mut within) =
+            (self.fragments.range((after.map_or(Unbounded, Excluded), Unbounded)).enumerate(), Vec::new());
+        // To pass one over costs far less than to release it.
+        let last = rest.find(|(seen, (id, held))| {
+            within.extend(is_within[held.namespace as usize].then_some(**id));
+            within.len() + seen / 64 >= CHUNKS_AT_ONCE
+        });
+        let last = last.map(|(_, (id, _))| *id);
+        within.into_iter().for_each(|id| _ = self.remove(id));
+        last
     }
 
     /// Releases every fragment.
@@ -516,28 +474,6 @@ impl Inventory {
         self.mirror.records.range(span.keys()).map(|(key, record)| (*key, record.tag, record.chunks.len()))
     }
 
-    pub(super) fn apply(&mut self, now: Time, Changes { marks, gone, .. }: Changes) {
-        for mut mark in marks {
-            self.parts.mark(mark.record, std::mem::take(&mut mark.parts));
-            let (key, reported) = (mark.record, self.age(now).before(mark.idle));
-            // What is listed already can be in doubt only by a claim.
-            for chunk in &mark.chunks[self.mirror.unchanged(&mark)..] {
-                if self.doubts.get(chunk).is_some_and(|it| it.is_found || !it.is_claimed()) {
-                    self.note_if_missed(*chunk);
-                    self.doubts.remove(chunk);
-                }
-            }
-            let used = reported.max(self.recalled.remove(&key).unwrap_or_default());
-            let dropped = self.mirror.mark(mark, used);
-            self.doubt(now, key, dropped);
-        }
-        for key in gone {
-            self.parts.mark(key, Vec::new());
-            let dropped = self.mirror.unmark(key);
-            self.doubt(now, key, dropped);
-        }
-    }
-
     /// Every owner has been asked for a state that is no older than `as_of`, whether or not it has answered.
     pub(super) fn has_asked_all(&mut self, as_of: Time) {
         self.found_at.take_if(|found_at| *found_at <= as_of);
@@ -562,7 +498,7 @@ impl Inventory {
                     || self.mirror.records.get(record).is_some_and(|it| it.chunks.contains(original))
             });
         }
-        let doubts = self.doubts.range((after.map_or(Unbounded, Excluded), Unbounded)).take(DOUBTS_AT_ONCE);
+        let doubts = self.doubts.range((after.map_or(Unbounded, Excluded), Unbounded)).take(CHUNKS_AT_ONCE);
         let doubts = Vec::from_iter(doubts.map(|(chunk, doubt)| (*chunk, *doubt)));
         for &(chunk, mut doubt) in &doubts {
             let is_silent = self.claimants.check(chunk, census) || census.is_silent(Span::of(doubt.witness));
@@ -596,10 +532,10 @@ impl Inventory {
                 self.release(chunk);
             }
         }
-        if doubts.len() < DOUBTS_AT_ONCE && census.silent.is_empty() && !self.awaits_pins() {
+        if doubts.len() < CHUNKS_AT_ONCE && census.silent.is_empty() && !self.awaits_pins() {
             self.recalled = BTreeMap::new();
         }
-        doubts.get(DOUBTS_AT_ONCE - 1).map(|(chunk, _)| *chunk)
+        doubts.get(CHUNKS_AT_ONCE - 1).map(|(chunk, _)| *chunk)
     }
 
     /// `record` no longer lists `chunks`, each of which was last used at that age.
@@ -687,13 +623,6 @@ impl Inventory {
 
     fn stored(&self, id: FragmentId, &Held { stripe, bytes, position, namespace, .. }: &Held) -> Stored {
         Stored { id, stripe, bytes, namespace: self.namespaces[namespace as usize].0.clone(), position }
-    }
-}
-
-impl Witness {
-    /// One chunk, which `record` has listed.
-    pub fn of(chunk: ChunkId, record: RecordKey) -> Self {
-        Self(Grounds::Chunk(chunk.into(), record))
     }
 }
 

@@ -27,7 +27,7 @@ mod tests;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub use inventory::{Age, Claim, Eviction, Inventory, Stored, Tally, Witness};
+pub use inventory::{Age, Claim, Eviction, Inventory, Stored, Tally, Witness, Witnesses};
 pub use listings::Listings;
 pub use pace::RoundPace;
 pub use round::Round;

@@ -64,6 +64,8 @@ impl Round {
     }
 
     /// Those shards are due again, with the owners that they have now.
+    ///
+    /// [Apply](Self::apply) all answers first. An owner would otherwise be told of a mark that is about to go, and not send it.
     pub fn retry(&mut self, topology: &Topology) {
         for mut span in std::mem::take(&mut self.silent) {
             loop {
@@ -138,7 +140,7 @@ impl Round {
                 {
                     let last = changes.last;
                     // A state that may be old is still the best word on what is alive.
-                    inventory.apply(now, changes);
+                    inventory.receive(now, changes);
                     if self.is_census && !is_confirmed && Safeguard::CensusIsConfirmed.is_on() {
                         self.silent.push(Span { last, ..span });
                     }
@@ -151,15 +153,24 @@ impl Round {
             };
             rest.into_iter().for_each(|rest| self.due.entry(owner).or_default().push((rest, true)));
         }
-        if self.is_census && self.has_asked_all() {
+    }
+
+    /// Takes some of the answers so far into the marks. Returns whether to call it again.
+    pub fn apply(&self, now: Time, inventory: &mut Inventory) -> bool {
+        let has_more = inventory.take_in(now);
+        if !has_more && self.is_census && self.has_asked_all() {
             inventory.has_asked_all(self.as_of);
         }
+        has_more
     }
 
     /// Draws a few of the round's conclusions, once all questions have had their answers. Returns whether to call it again.
     pub fn sweep(&mut self, now: Time, inventory: &mut Inventory) -> bool {
         assert!(self.has_asked_all(), "a shard that was not asked would pass for one that lists nothing");
         if self.swept.is_none() {
+            if self.apply(now, inventory) {
+                return true;
+            }
             self.silent.sort_unstable_by_key(|span| span.first);
             inventory.learn_shards(std::mem::take(&mut self.shards));
         }

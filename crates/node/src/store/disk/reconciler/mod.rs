@@ -21,7 +21,7 @@ use tensorkeel_core::{ChunkRef, DriveGroup, Namespace, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
-    Standing, Step, Stored, Target, Unsettled, Witness, is_leaving, layout_of,
+    Standing, Step, Stored, Target, Unsettled, Witness, Witnesses, is_leaving, layout_of,
 };
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::yield_now;
@@ -47,6 +47,8 @@ const DOUBLED_DIVISOR: u64 = 256;
 const QUICK_PACK: Duration = Duration::from_millis(200);
 /// Packs that are under way together share a slow drive, and might all time out. One that takes this long narrows the window, and the packs.
 const SLOW_PACK: Duration = READ_TIMEOUT.checked_div(4).expect("that is not zero");
+/// A pass has seen millions of chunks, and forgets so many before other tasks get their turn.
+const FREED_AT_ONCE: usize = 1 << 14;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A start waits this long for the next copy.
 const COPY_PATIENCE: Duration = READ_TIMEOUT;
@@ -230,12 +232,17 @@ impl Reconciler {
             let doubtful = self.check(kept.collect(), pass).await;
             seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk, true)));
             self.visit(doubtful, due.are_checks_recent(self.groups.clock.now()), pass).await;
+            yield_now().await;
         }
         let retries = due.retries.iter().map(|it| (Witness::of(it.chunk, it.record), Some(it)));
+        let mut witnesses = Witnesses::default();
+        while !due.stripes.is_empty() && self.holder.look(|it| witnesses.gather(it)) {
+            yield_now().await;
+        }
         let all = (!due.stripes.is_empty()).then(|| {
             let after = |last: Option<&Witness>| self.holder.look(|it| it.witness_after(last));
             let rest = successors(after(None), move |last| after(Some(last)));
-            self.holder.look(Inventory::witnesses).into_iter().chain(rest)
+            witnesses.in_order().chain(rest)
         });
         let all = all.into_iter().flatten().take_while(|_| self.goes_on(pass)).map(|it| (it, None));
         for (witness, retry) in all.chain(retries) {
@@ -254,6 +261,10 @@ impl Reconciler {
             }
         }
         self.visit(batch, false, pass).await;
+        let mut seen = seen.into_iter();
+        while seen.nth(FREED_AT_ONCE).is_some() {
+            yield_now().await;
+        }
         let mut moves = pass.moves.take().into_iter().flatten().peekable();
         while moves.peek().is_some() {
             self.visit(moves.by_ref().take(MAX_ITEMS).collect(), false, pass).await;

@@ -166,6 +166,12 @@ impl World {
     }
 
     fn ask_with(&mut self, round: &mut Round, shard: u64, listings: Option<&Listings>) {
+        self.hear(round, shard, listings);
+        while round.apply(self.now, &mut self.holder) {}
+    }
+
+    /// The answers are not applied.
+    fn hear(&mut self, round: &mut Round, shard: u64, listings: Option<&Listings>) {
         while let Some(question) = round.question(self.now, config(shard).owner, &self.holder) {
             let reply =
                 |listings: &Listings, ask| listings.reply(shard_time(self.now), &question.stripes, ask);
@@ -198,6 +204,12 @@ impl World {
         eviction.begin(bytes, &self.holder);
         let slices = (1..).find(|_| !eviction.slice(&mut self.holder)).unwrap();
         (eviction.released_bytes(), slices)
+    }
+
+    fn witnesses(&self) -> impl Iterator<Item = Witness> {
+        let mut witnesses = Witnesses::default();
+        while witnesses.gather(&self.holder) {}
+        witnesses.in_order()
     }
 
     /// The chunks among the first ten that a reader is told of.
@@ -358,7 +370,7 @@ fn repairs_see_each_chunk_that_is_alive_and_none_that_a_census_has_missed() {
     world.rounds(1);
     world.append(3, [3]);
 
-    let kept = world.holder.witnesses().into_iter().flat_map(|it| world.holder.kept_for(&it));
+    let kept = world.witnesses().flat_map(|it| world.holder.kept_for(&it));
 
     let kept = BTreeSet::from_iter(kept.map(|(stored, record)| (stored.position, record)));
     assert_eq!(kept, [0, 2, 3].map(|it| (it, key(it.into()))).into());
@@ -374,7 +386,7 @@ fn a_chunk_that_a_census_has_missed_calls_for_a_repair_once_it_is_marked_or_clai
         world.free(0);
         world.health[1] = Health::Silent;
         world.rounds(2);
-        assert!(world.holder.witnesses().iter().all(|it| world.holder.kept_for(it).is_empty()));
+        assert!(world.witnesses().all(|it| world.holder.kept_for(&it).is_empty()));
         assert_eq!(world.holder.take_revived(), [].into());
 
         world.health[1] = Health::Up;
@@ -490,4 +502,39 @@ fn a_copy_that_is_not_listed_yet_stays_while_any_record_that_has_claimed_it_list
     world.rounds(2);
 
     assert!(world.shown() == [0] && !world.holder.has_doubts());
+}
+
+#[test]
+fn a_restarted_holder_serves_what_an_answer_confirms_at_once_and_takes_the_answers_in_by_slices() {
+    let mut world = World::new();
+    (0..1000).for_each(|record| world.append(record * SHARDS, (0..8).map(|it| 8 * record as u32 + it)));
+    world.restart(&Vec::from_iter((0..8000).map(|it| (it, u64::from(it / 8) * SHARDS))));
+    world.records.get_mut(&0).unwrap().chunks.truncate(3);
+    let mut round = world.begin();
+
+    (0..SHARDS).for_each(|shard| world.hear(&mut round, shard, world.listings(shard).as_ref()));
+
+    assert_eq!((world.shown(), world.holder.mark_count()), (vec![0, 1, 2, 8, 9], 0));
+    let mut before = 0;
+    while round.apply(world.now, &mut world.holder) {
+        assert!(world.holder.awaits_pins() && world.holder.mark_count() <= before + 32);
+        before = world.holder.mark_count();
+    }
+    assert_eq!((world.shown(), world.holder.mark_count()), (vec![0, 1, 2, 8, 9], 1000));
+    assert!(!world.holder.awaits_pins() && world.witnesses().count() == 1001);
+}
+
+#[test]
+fn a_namespace_is_cleared_by_slices() {
+    let (mut world, other) = (World::new(), Namespace::new("other").unwrap());
+    world.append(0, 0..3000);
+    world.holder.add(world.now, &Stored { namespace: other, ..stored(3000) }, Claim::of(key(1)));
+
+    let mut last = None;
+    while let next @ Some(_) = world.holder.clear_within(&namespace(), last) {
+        assert!(world.holder.take_released().len() <= 256);
+        last = next;
+    }
+
+    assert!(world.holder.fragment_count() == 1 && world.holder.has(stored(3000).id));
 }
