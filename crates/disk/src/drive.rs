@@ -59,14 +59,13 @@ impl Drive {
         }
         let (layout, device) = (device.layout(), Arc::new(device));
         let kept = layout.segments_within(file_bytes);
-        let Recovered { mut index, space, next_serial, found } = recover(&device, kept);
-        index.added_bytes = 0;
+        let Recovered { index, space, next_serial, found } = recover(&device, kept);
         let shrinking = (kept < layout.segments()).then(|| {
             let file_bytes = layout.whole(kept).start;
             let is_displaced = |id| index.get(id).iter().flatten().any(|extent| extent.offset >= file_bytes);
             Shrinking {
                 file_bytes,
-                displaced: found.iter().filter(|(id, _)| is_displaced(*id)).cloned().collect(),
+                displaced: found.iter().filter(|it| is_displaced(it.id)).cloned().collect(),
             }
         });
         let areas = (0..kept).map(|segment| layout.data_area(segment));
@@ -227,7 +226,7 @@ impl Drive {
     ) -> Result<(), WriteError> {
         let next = self.shrinking.lock().as_mut().map(|it| (it.file_bytes, it.displaced.pop_front()));
         let Some((file_bytes, next)) = next else { return Ok(()) };
-        let Some((id, label)) = next else {
+        let Some(found @ Found { id, .. }) = next else {
             self.erase_removed()?;
             if !self.writer.lock().is_vacated() {
                 return Err(
@@ -243,11 +242,11 @@ impl Drive {
         let moved =
             self.read(id, Urgency::Background, &drop).map_err(WriteError::from).and_then(|contents| {
                 contents.map_or(Ok(()), |it| {
-                    place(&Record { id, label: &label, parts: &[&it] }, (self, &extents))
+                    place(&Record { id, label: &found.label, parts: &[&it] }, (self, &extents))
                 })
             });
         if let (Err(_), Some(shrinking)) = (&moved, &mut *self.shrinking.lock()) {
-            shrinking.displaced.push_back((id, label));
+            shrinking.displaced.push_back(found);
         }
         moved
     }

@@ -46,7 +46,7 @@ pub struct Drives {
 }
 
 impl Drives {
-    /// Opens or creates the files, and returns the records that an earlier life left in them. That may include those
+    /// Opens or creates the files, and returns the records that an earlier life left in them, sorted. That may include those
     /// that were removed and not yet erased. Fails only if no drive can be used.
     /// A record that is on several drives is returned with each of its labels. See [`Self::drop_duplicate`].
     ///
@@ -67,7 +67,7 @@ impl Drives {
                 .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
             let (drive, mut found) =
                 Drive::open(Device::new(file, shaper.clone(), pool.clone(), progress), file_bytes);
-            for (id, label) in &mut found {
+            for Found { id, label, .. } in &mut found {
                 if let Some(opener) = Opener::of(options.key.as_ref(), *id, label)? {
                     *label = opener.label()?;
                 }
@@ -95,6 +95,10 @@ impl Drives {
                 Err(error) => failure = Some(error),
             }
         }
+        // It merges what is sorted already.
+        all_found.sort_by_key(|it| it.id);
+        let duplicates = all_found.windows(2).filter(|pair| pair[0].id == pair[1].id);
+        this.duplicates.lock().extend(duplicates.map(|pair| (pair[0].id, folders - 1)));
         match failure {
             Some(error) if this.all().next().is_none() && this.late_drives() == 0 => Err(error),
             _ => Ok((this, all_found)),
@@ -109,7 +113,16 @@ impl Drives {
     /// Waits for the next of those, takes it into use, and returns its records. `None` if there is no such drive.
     pub fn open_late(&self) -> Option<Vec<Found>> {
         let mut opening = self.opening.lock();
-        Some(self.adopt(opening.next()?).unwrap_or_default())
+        Some(self.adopt_late(opening.next()?))
+    }
+
+    fn adopt_late(&self, opened: Opened) -> Vec<Found> {
+        let found = opened.1.iter().flat_map(|(_, found)| found);
+        let known =
+            Vec::from_iter(found.filter(|it| self.len_of(it.id).is_some()).map(|it| (it.id, opened.0)));
+        let found = self.adopt(opened).unwrap_or_default();
+        self.duplicates.lock().extend(known);
+        found
     }
 
     fn adopt(&self, (folder, result): Opened) -> io::Result<Vec<Found>> {
@@ -117,10 +130,7 @@ impl Drives {
             tracing::warn!(%error, "cannot use a drive for the cache");
             self.drives[folder].get_or_init(|| None);
         })?;
-        let known = found.iter().map(|(id, _)| *id).filter(|id| self.len_of(*id).is_some());
-        let known = Vec::from_iter(known.map(|id| (id, folder)));
         self.drives[folder].get_or_init(|| Some(drive));
-        self.duplicates.lock().extend(known);
         Ok(found)
     }
 
@@ -472,7 +482,7 @@ mod tests {
         }
 
         let (drives, found) = open(Some("a")).unwrap();
-        assert_eq!(found, [(id, b"label".to_vec())]);
+        assert_eq!(found, [Found { id, label: b"label".into(), content_bytes: drives.len_of(id).unwrap() }]);
         assert!(*drives.read(id, Urgency::Turn).unwrap().unwrap() == part.repeat(2));
         assert_eq!(&*drives.read_start(id, 7).unwrap().unwrap(), b"plainpl");
     }
@@ -495,7 +505,7 @@ mod tests {
         let late = drives.drives[0].take().flatten().unwrap();
         drives.duplicates.lock().clear();
 
-        drives.adopt((0, Ok((late, vec![(id, Vec::new())])))).unwrap();
+        drives.adopt_late((0, Ok((late, vec![Found { id, label: Vec::new(), content_bytes: 5 }]))));
         drives.drop_duplicate();
 
         assert_eq!(Vec::from_iter(drives.all().map(|it| it.index.lock().get(id).is_some())), [false, true]);

@@ -28,15 +28,22 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub(crate) fn new(layout: Layout) -> Self {
-        let (first_pieces, further_pieces, readers, removed) = Default::default();
+    /// With `records`, which are sorted by their ids. They do not count as added.
+    pub(crate) fn new(layout: Layout, records: impl Iterator<Item = (RecordId, Extents)>) -> Self {
+        let (mut further_pieces, mut used_bytes) = (BTreeMap::new(), 0);
+        let first_pieces = BTreeMap::from_iter(records.map(|(id, extents)| {
+            further_pieces.extend((extents.len() > 1).then(|| (id, extents[1..].into())));
+            used_bytes += space_bytes(&extents);
+            (id, extents[0])
+        }));
+        let (readers, removed) = Default::default();
         Self {
             layout,
             first_pieces,
             further_pieces,
             readers,
             removed,
-            used_bytes: 0,
+            used_bytes,
             added_bytes: 0,
             erasing_bytes: 0,
         }

@@ -77,8 +77,16 @@ pub struct Record<'a> {
     pub parts: &'a [&'a [u8]],
 }
 
-/// A record that an earlier life wrote, and its label.
-pub type Found = (RecordId, Vec<u8>);
+/// A record that an earlier life wrote.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Found {
+    /// Its name.
+    pub id: RecordId,
+    /// Its label.
+    pub label: Vec<u8>,
+    /// As [`Drives::len_of`] gives it.
+    pub content_bytes: u32,
+}
 
 /// Why some records were not written. Others of the same call may have been: [`Drives::len_of`] tells.
 #[derive(Debug, thiserror::Error)]

@@ -28,9 +28,9 @@ struct Survey {
     debris: Vec<Extent>,
 }
 
-/// Whatever is not part of a whole record is left to be erased.
+/// The records are found in the order of their ids. Whatever is not part of a whole record is left to be erased.
 pub(crate) fn recover(device: &Device, kept_segments: usize) -> Recovered {
-    let Survey { mut entries, debris } = survey_all(device);
+    let Survey { mut entries, mut debris } = survey_all(device);
     device.progress.is_read.store(true, Relaxed);
     let mut taken: Vec<_> = entries.iter().map(Entry::extent).chain(debris.iter().copied()).collect();
     taken.sort_unstable();
@@ -38,20 +38,22 @@ pub(crate) fn recover(device: &Device, kept_segments: usize) -> Recovered {
     let next_serial =
         entries.iter().map(|entry| entry.header.serial.get().wrapping_add(1)).max().unwrap_or(0);
 
-    let (mut index, mut found) = (Index::new(device.layout()), Vec::new());
-    index.erase_later(&debris);
     let write_of = |entry: &Entry| (entry.header.id(), Reverse(entry.header.serial.get()));
     entries.sort_unstable_by_key(|entry| (write_of(entry), entry.header.start.get()));
-    for pieces in entries.chunk_by(|one, next| write_of(one) == write_of(next)) {
-        let id = pieces[0].header.id();
-        let extents: Extents = pieces.iter().map(Entry::extent).collect();
-        if is_whole(pieces) && index.get(id).is_none() {
-            index.insert(id, &extents);
-            found.push((id, pieces.iter().flat_map(|piece| &piece.label).copied().collect()));
-        } else {
-            index.erase_later(&extents);
+    let mut found = Vec::<Found>::new();
+    let latest = entries.chunk_by_mut(|one, next| write_of(one) == write_of(next)).filter_map(|pieces| {
+        let (id, extents) = (pieces[0].header.id(), Extents::from_iter(pieces.iter().map(Entry::extent)));
+        if !is_whole(pieces) || found.last().is_some_and(|later| later.id == id) {
+            debris.extend(extents);
+            return None;
         }
-    }
+        let mut label = std::mem::take(&mut pieces[0].label);
+        label.extend(pieces[1..].iter().flat_map(|piece| &piece.label));
+        found.push(Found { id, label, content_bytes: extents.iter().map(|it| it.content_bytes()).sum() });
+        Some((id, extents))
+    });
+    let mut index = Index::new(device.layout(), latest);
+    index.erase_later(&debris);
     Recovered { index, space, next_serial, found }
 }
 

@@ -72,9 +72,13 @@ impl Host {
 
     fn open(&self) -> (Drives, BTreeSet<Item>) {
         let (drives, found) = Drives::open(self.options.clone()).unwrap();
-        let items: BTreeSet<_> = found.iter().map(|(_, label)| Item::from_label(label)).collect();
+        let items: BTreeSet<_> = found.iter().map(|it| Item::from_label(&it.label)).collect();
         assert_eq!(items.len(), found.len());
-        assert!(found.iter().all(|(id, label)| Item::from_label(label).id() == *id));
+        assert!(found.iter().all(|it| Item::from_label(&it.label).id() == it.id));
+        assert!(
+            found.is_sorted_by_key(|it| it.id)
+                && found.iter().all(|it| drives.len_of(it.id) == Some(it.content_bytes))
+        );
         (drives, items)
     }
 

@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -29,6 +30,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// After a start, silent shards are asked again soon, since readers wait for their word.
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(10);
 const MAX_RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A restarted node is ready without a shard that has been silent for so long.
+const START_PATIENCE: Duration = Duration::from_secs(20);
 const MIN_QUOTA_PAUSE: Duration = Duration::from_secs(1);
 const MAX_QUOTA_PAUSE: Duration = Duration::from_secs(20);
 /// Within those bounds, the pause is this many times as long as the last round has taken.
@@ -93,11 +96,11 @@ impl Marks {
     }
 
     async fn run(self: Rc<Self>) {
-        let mut max_age = Duration::ZERO;
+        let (mut max_age, mut first_asked) = (Duration::ZERO, None);
         loop {
             self.is_demanded.set(false);
             self.begun.update(|count| count + 1);
-            let (began, usage) = (self.clock.now(), self.holder.usage());
+            let (began, usage, was_open) = (self.clock.now(), self.holder.usage(), self.holder.is_open());
             let round =
                 self.holder.look(|it| Round::begin(began, max_age, it, self.directory.machine().topology()));
             let (round, mut retry_pause) = (RefCell::new(round), FIRST_RETRY_PAUSE);
@@ -116,6 +119,12 @@ impl Marks {
             let mut round = round.into_inner();
             while self.holder.change(|inventory| round.sweep(self.clock.now(), inventory)) {
                 yield_now().await;
+            }
+            if was_open && !self.holder.is_confirmed.load(Ordering::Relaxed) {
+                let is_overdue = self.clock.now().since(*first_asked.get_or_insert(began)) >= START_PATIENCE;
+                self.holder
+                    .is_confirmed
+                    .store(is_overdue || !self.holder.look(Inventory::awaits_shards), Ordering::Relaxed);
             }
             self.ended.send_replace(self.begun.get());
             let has_seen_a_free = !round.is_census() && self.holder.look(Inventory::freed_at) > began;

@@ -42,6 +42,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join;
@@ -526,10 +527,11 @@ impl Disks {
         self.holder.is_open()
     }
 
-    /// The same, its own group has been recorded, and it [has caught up](Progress::has_caught_up).
+    /// The same, the directory has confirmed that, its own group has been recorded, and it [has caught up](Progress::has_caught_up).
     pub(crate) fn is_ready(&self) -> bool {
         let has_group = self.groups.recorded(stripe_of(self.groups.me.key)).is_some();
         self.is_open()
+            && self.holder.is_confirmed.load(Ordering::Relaxed)
             && (!self.has_drives || has_group && self.progress.has_caught_up(&self.groups, &self.holder))
     }
 

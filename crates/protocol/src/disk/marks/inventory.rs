@@ -230,16 +230,36 @@ impl Inventory {
         }
     }
 
-    /// An earlier life has written `stored` for `witness`, and seen it `used`. It counts once a mark or a claim names it.
-    pub fn found(&mut self, now: Time, stored: &Stored, witness: RecordKey, used: Age) {
-        self.inherited_age = self.inherited_age.max(used.before(now.0));
-        self.insert(stored, used);
-        let (chunk, state) = (stored.id.chunk.into(), State::Claimed { pinned_at: None });
-        if !self.mirror.lists(chunk) {
-            let is_found = Safeguard::ConfirmFoundFragments.is_on();
-            self.doubts.entry(chunk).or_insert(Doubt { witness, since: now, state, is_found });
-            self.found_at = Some(now);
+    /// An earlier life has written each fragment for its witness, and seen it used then. It counts once a mark or a claim names it.
+    ///
+    /// The labels of one chunk must follow each other. An empty holder takes millions quickly, if they are sorted.
+    pub fn found(&mut self, now: Time, all: impl IntoIterator<Item = (Stored, RecordKey, Age)>) {
+        let (mut fragments, mut doubts) = (Vec::<(FragmentId, _)>::new(), Vec::<(Fingerprint, _)>::new());
+        let (mut repeats, mut places) = (Vec::new(), BTreeMap::new());
+        let (state, is_found) =
+            (State::Claimed { pinned_at: None }, Safeguard::ConfirmFoundFragments.is_on());
+        for (stored, witness, used) in all {
+            self.inherited_age = self.inherited_age.max(used.before(now.0));
+            let (id, chunk) = (stored.id, stored.id.chunk.into());
+            if !self.mirror.lists(chunk) {
+                if doubts.last().is_none_or(|(last, _)| *last != chunk) && !self.doubts.contains_key(&chunk) {
+                    doubts.push((chunk, Doubt { witness, since: now, state, is_found }));
+                }
+                self.found_at = Some(now);
+            }
+            let mut of_chunk = fragments.iter().rev().take_while(|(it, _)| it.chunk == id.chunk);
+            if self.has(id) || of_chunk.any(|(it, _)| *it == id) {
+                repeats.push((stored, used));
+            } else {
+                let place = *places
+                    .entry(stored.namespace.clone())
+                    .or_insert_with(|| self.place_for(&stored.namespace));
+                fragments.push((id, self.account_for(&stored, place, used)));
+            }
         }
+        extend_in_bulk(&mut self.fragments, fragments);
+        extend_in_bulk(&mut self.doubts, doubts);
+        repeats.iter().for_each(|(stored, used)| self.insert(stored, *used));
     }
 
     /// An earlier life has seen `record` in use at `age`.
@@ -561,22 +581,40 @@ impl Inventory {
         ids.into_iter().map(|id| self.remove(id)).sum()
     }
 
-    fn insert(&mut self, &Stored { id, stripe, bytes, ref namespace, position }: &Stored, used: Age) {
-        if let Some(held) = self.fragments.get_mut(&id) {
+    fn insert(&mut self, stored: &Stored, used: Age) {
+        if let Some(held) = self.fragments.get_mut(&stored.id) {
             held.used = held.used.max(used);
-            return self.alias(id, stripe);
+            return self.alias(stored.id, stored.stripe);
         }
-        let place = |is_it: &dyn Fn(&(Namespace, u64)) -> bool| self.namespaces.iter().position(is_it);
-        let place = place(&|(it, _)| it == namespace).or_else(|| place(&|(_, bytes)| *bytes == 0));
-        let place = place.unwrap_or(self.namespaces.len());
-        let before = self.namespaces.get(place).map_or(0, |(_, bytes)| *bytes);
-        let entry = (namespace.clone(), before + u64::from(bytes));
+        let place = self.place_for(&stored.namespace);
+        let held = self.account_for(stored, place, used);
+        self.fragments.insert(stored.id, held);
+    }
+
+    /// That of `namespace` in [`Self::namespaces`]. It holds only while that has bytes.
+    fn place_for(&mut self, namespace: &Namespace) -> usize {
+        if let Some(place) = self.namespaces.iter().position(|(it, _)| it == namespace) {
+            return place;
+        }
+        let place =
+            self.namespaces.iter().position(|(_, bytes)| *bytes == 0).unwrap_or(self.namespaces.len());
         match self.namespaces.get_mut(place) {
-            Some(old) => *old = entry,
-            None => self.namespaces.push(entry),
+            Some(empty) => empty.0 = namespace.clone(),
+            None => self.namespaces.push((namespace.clone(), 0)),
         }
+        place
+    }
+
+    /// Counts a new fragment, whose namespace has this `place`.
+    fn account_for(
+        &mut self,
+        &Stored { id, stripe, bytes, position, .. }: &Stored,
+        place: usize,
+        used: Age,
+    ) -> Held {
+        self.namespaces[place].1 += u64::from(bytes);
         self.count(id, stripe, 1);
-        self.fragments.insert(id, Held { stripe, bytes, position, namespace: place as u32, used });
+        Held { stripe, bytes, position, namespace: place as u32, used }
     }
 
     /// `change` is one more or one fewer.
@@ -689,5 +727,13 @@ impl Age {
 
     fn before(self, time: Duration) -> Self {
         Self(self.0.saturating_sub(Self::default().after(time).0))
+    }
+}
+
+/// A tree that is built at once takes a tenth of the time, and has no half-empty nodes.
+fn extend_in_bulk<K: Ord, V>(map: &mut BTreeMap<K, V>, entries: Vec<(K, V)>) {
+    match map.is_empty() {
+        true => *map = entries.into_iter().collect(),
+        false => map.extend(entries),
     }
 }

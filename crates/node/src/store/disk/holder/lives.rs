@@ -3,6 +3,7 @@
 //! A fragment's label has the [`Age`] of its last use so far, and a stop writes down when each record was last used.
 //! So the order of eviction outlasts it. Whether a fragment is still wanted is for the marks to say.
 
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use foldhash::HashMap;
@@ -17,7 +18,7 @@ use super::{Holder, State, alias_id, note_id};
 use crate::store::disk::label::{FragmentLabel, Label};
 
 const MAX_AGES_IN_A_LABEL: usize = 1024;
-const MAX_RECOVERED_AT_ONCE: usize = 1024;
+const MAX_RECOVERED_AT_ONCE: usize = 256;
 
 impl Holder {
     /// It blocks until every drive has been opened or has failed.
@@ -27,8 +28,9 @@ impl Holder {
             let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             let inventory = Inventory::starting_at(date.saturating_sub(self.clock.now().0));
             let mut state = State { inventory, ..State::default() };
-            state.recover(self.clock.now(), &drives, &found);
+            state.recover(self.clock.now(), &drives, found.into_iter());
             info!(fragments = state.inventory.fragment_count(), "opened the cache's drives");
+            self.is_confirmed.store(!state.inventory.awaits_pins(), Ordering::Relaxed);
             let mut own = self.state.lock();
             *own = State { quotas: std::mem::take(&mut own.quotas), budget: own.budget.take(), ..state };
             drives
@@ -40,9 +42,13 @@ impl Holder {
         }
         while let Some(found) = drives.open_late() {
             // The control thread needs the lock too.
-            for found in found.chunks(MAX_RECOVERED_AT_ONCE) {
+            let mut found = found.into_iter();
+            while found.len() > 0 {
                 let mut state = self.state.lock();
-                state.recover(self.clock.now(), drives, found);
+                // One that another drive had too may have been removed since.
+                let some =
+                    found.by_ref().take(MAX_RECOVERED_AT_ONCE).filter(|it| drives.len_of(it.id).is_some());
+                state.recover(self.clock.now(), drives, some);
                 MutexGuard::unlock_fair(state);
             }
             self.wants_marks.notify_one();
@@ -71,32 +77,29 @@ impl Holder {
 }
 
 impl State {
-    fn recover(&mut self, now: Time, drives: &Drives, found: &[Found]) {
+    fn recover(&mut self, now: Time, drives: &Drives, found: impl Iterator<Item = Found>) {
         let (mut useless, mut ages, mut later) = (Vec::new(), Vec::<(_, Age)>::new(), 0);
         let mut renamed = HashMap::<RecordKey, RecordKey>::default();
-        for &(record, ref label) in found {
-            match (Label::decode(label), record.fragment.try_into(), drives.len_of(record)) {
+        let fragment = |Found { id: record, label, content_bytes: bytes }| {
+            match (Label::decode(&label), record.fragment.try_into()) {
                 // Its checksum has held, so it is not damaged. The release that wrote it may run here again.
-                (Err(Unreadable::LaterField), ..) => later += 1,
-                (Ok((Label::Fragment(label), age)), Ok(fragment), Some(bytes)) => {
+                (Err(Unreadable::LaterField), _) => later += 1,
+                (Ok((Label::Fragment(label), age)), Ok(fragment)) => {
                     let FragmentLabel { stripe, namespace, position, witness, former_key } = label;
                     let id = FragmentId { chunk: record.chunk, fragment };
-                    self.inventory.found(
-                        now,
-                        &Stored { id, stripe, bytes, namespace, position },
-                        witness,
-                        age,
-                    );
                     renamed.extend(former_key.map(|former| (former, witness)));
+                    return Some((Stored { id, stripe, bytes, namespace, position }, witness, age));
                 }
-                (Ok((Label::Alias(id, label), _)), ..) => self.aliases.push((id, label.stripe)),
-                (Ok((Label::Ages(some), _)), ..) => {
+                (Ok((Label::Alias(id, label), _)), _) => self.aliases.push((id, label.stripe)),
+                (Ok((Label::Ages(some), _)), _) => {
                     ages.extend(some);
                     useless.push(record);
                 }
                 _ => useless.push(record),
             }
-        }
+            None
+        };
+        self.inventory.found(now, found.filter_map(fragment));
         for (key, age) in ages {
             self.inventory.recall(now, renamed.get(&key).copied().unwrap_or(key), age);
         }

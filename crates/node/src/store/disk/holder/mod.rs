@@ -56,6 +56,8 @@ pub(super) struct Holder {
     /// The drives that work have had no room for a fragment of one that does not.
     is_short_of_drives: AtomicBool,
     has_found_all: AtomicBool,
+    /// The directory has been heard on what an earlier life has left, or there was nothing. So readers hit.
+    pub(super) is_confirmed: AtomicBool,
     /// Fragments have been found, or written to drives that are nearly full.
     pub(super) wants_marks: Notify,
 }
@@ -97,6 +99,7 @@ impl Holder {
             given_up,
             is_short_of_drives: AtomicBool::new(false),
             has_found_all,
+            is_confirmed: AtomicBool::new(true),
             wants_marks: Notify::new(),
         });
         let holder = this.clone();

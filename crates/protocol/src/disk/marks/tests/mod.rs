@@ -2,6 +2,7 @@
 
 mod campaign;
 mod eviction;
+mod full_size;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -132,9 +133,8 @@ impl World {
 
     fn restart(&mut self, labels: &[(u32, u64)]) {
         self.holder = Inventory::starting_at(Duration::from_secs(1000));
-        for &(number, witness) in labels {
-            self.holder.found(self.now, &stored(number), key(witness), Age(number.into()));
-        }
+        let found = |&(number, witness): &(u32, u64)| (stored(number), key(witness), Age(number.into()));
+        self.holder.found(self.now, labels.iter().map(found));
         self.wait(1);
     }
 
