@@ -213,7 +213,7 @@ impl Device {
         note: &dyn Fn(usize),
     ) -> io::Result<()> {
         for part in into.chunks_mut(self.operation_bytes()) {
-            self.pass(part.len(), urgency);
+            self.pass(offset, part.len(), urgency);
             self.operate(|| self.file.file.read_exact_at(part, offset))?;
             self.read_bytes.fetch_add(part.len() as u64, Relaxed);
             note(part.len());
@@ -257,7 +257,7 @@ impl Device {
 
     pub(crate) fn write(&self, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(part @ [_, ..]) = bytes.split_off(..bytes.len().min(self.write_bytes())) {
-            self.pass(part.len(), Urgency::Background);
+            self.pass(offset, part.len(), Urgency::Background);
             let written = self.operate(|| {
                 let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
                 match *self.fault.lock() {
@@ -297,7 +297,11 @@ impl Device {
             let _ = fallocate(file, FallocateFlags::KEEP_SIZE, range.start, len);
             return Ok(());
         }
-        let mut zeros = self.pool.take(len);
+        self.write_zeros(range)
+    }
+
+    pub(crate) fn write_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        let mut zeros = self.pool.take(range.end - range.start);
         zeros.fill(0);
         self.write(range.start, &zeros)
     }
@@ -312,7 +316,14 @@ impl Device {
         }
     }
 
-    fn pass(&self, bytes: usize, asked: Urgency) {
+    fn pass(&self, offset: u64, bytes: usize, asked: Urgency) {
+        // A huge record changes three short summaries. In the queue, each would wait as long as the record does.
+        if bytes as u64 <= PAGE && offset.is_multiple_of(self.layout().segment_bytes) {
+            let paid = self.shaper.charge(bytes);
+            return paid
+                .into_iter()
+                .for_each(|at| std::thread::sleep(at.saturating_duration_since(Instant::now())));
+        }
         if self.shaper.bytes_per_s().is_some() {
             let mut turns = self.turns.lock();
             // Not for those that begin meanwhile: reads that overlap may never cease, however far they are below the cap.

@@ -4,7 +4,7 @@
 //! more *pieces*, each inside one segment and behind a header that describes and checks it. Free space is zeros.
 //!
 //! The first 32nd of a segment is for its *summary*: the headers and labels of its pieces. A summary only saves a
-//! scan of the segment. It is discarded before the segment changes, so one that checks out is true. A segment has none
+//! scan of the segment. It is erased before the segment changes, so one that checks out is true. A segment has none
 //! while it is being filled, or if its records are so small that the summary would not fit.
 
 use std::ops::{Range, RangeInclusive};
@@ -257,6 +257,11 @@ impl Extent {
     pub(crate) fn entry_bytes(self) -> u64 {
         size_of::<U32>() as u64 + HEADER_BYTES + u64::from(self.label_bytes)
     }
+}
+
+/// The length of a summary that lists `entries`.
+pub(crate) fn summary_bytes(entries: &[Entry]) -> u64 {
+    SUMMARY_PREFIX_BYTES as u64 + entries.iter().map(|entry| entry.extent().entry_bytes()).sum::<u64>()
 }
 
 /// The whole pages that `range` touches.

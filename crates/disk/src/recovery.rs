@@ -98,6 +98,11 @@ impl Survey {
             return Ok(());
         }
         let area = layout.data_area(segment);
+        // All its pieces have been erased, and only the zeros in place of its summary have ever been written since.
+        if device.blank_until(area.start) >= area.end {
+            _ = device.discard(layout.summary_area(segment));
+            return Ok(());
+        }
         let bytes = device.read_range(area.clone())?;
         let entries = layout.scan(segment, &bytes);
         let (debris_before, mut start) = (self.debris.len(), area.start);

@@ -1,6 +1,10 @@
 //! The free space of one file, and where the next piece goes. There is no I/O here.
 //!
-//! One segment is filled at a time, the emptiest first. A large record starts on a free page, so that it can be
+//! A huge record takes the smallest hole of the file that holds it, or else the largest. Taking holes as they come would
+//! cut them ever smaller, with each turnover of a full drive: `journal/aging-drives.md`.
+//!
+//! For the others one segment is filled at a time, the emptiest first, since a change of segments costs two summaries.
+//! A large record starts on a free page, so that it can be
 //! discarded without touching a neighbour. Small ones follow each other. The gaps in pages that are partly used are
 //! filled only when no page is free and they make up a tenth of the file, since each costs the write of a whole page.
 //! A record is cut into as many pieces as it takes, so nothing ever has to be moved. A small one is cut only as a last
@@ -14,6 +18,8 @@ use crate::layout::{Extent, GRAIN, HEADER_BYTES, Layout, PAGE};
 
 /// A record of this size shares no page, while there are free ones.
 const LARGE_BYTES: u64 = 2 * PAGE;
+/// A record of this size is worth a change of segments.
+const HUGE_BYTES: u64 = 256 << 10;
 /// A smaller gap is not worth a header.
 const MIN_HOLE_BYTES: u64 = 128;
 
@@ -24,6 +30,8 @@ pub(crate) struct Space {
     kept: usize,
     /// Each segment under its `free`.
     by_free_space: BTreeSet<(FreeSpace, Reverse<u32>)>,
+    /// The size and the offset of the whole pages in each of their holes.
+    by_size: BTreeSet<(u64, u64)>,
     free_pages: u64,
     usable_bytes: u64,
     /// Where the last small record ended.
@@ -48,9 +56,9 @@ struct FreeSpace {
 impl Space {
     /// All but `taken` is free. They are sorted by offset.
     pub(crate) fn new(layout: Layout, kept: usize, taken: &[Extent]) -> Self {
-        let (segments, by_free_space) = Default::default();
+        let (segments, by_free_space, by_size) = Default::default();
         let mut space =
-            Self { layout, segments, kept, by_free_space, free_pages: 0, usable_bytes: 0, tail: 0 };
+            Self { layout, segments, kept, by_free_space, by_size, free_pages: 0, usable_bytes: 0, tail: 0 };
         let mut taken = taken.iter().peekable();
         for segment in 0..layout.segments() {
             space.segments.push(Segment { holes: Vec::new(), free: FreeSpace::default(), entry_bytes: 0 });
@@ -73,13 +81,23 @@ impl Space {
         in_pages || in_gaps && self.usable_bytes >= self.layout.whole(self.kept - 1).end / 10
     }
 
-    pub(crate) fn emptiest(&self) -> usize {
+    /// Finds a place for as much as possible of the `left` bytes of a body that [fits](Self::fits), while a segment is
+    /// `filling` or none. Returns the offset, and how many of those bytes go there.
+    pub(crate) fn place(&mut self, filling: Option<usize>, body_bytes: u64, left: u64) -> (u64, u64) {
+        let best = || self.by_size.range((HEADER_BYTES + left, 0)..).next().or(self.by_size.last());
+        if let Some(&(bytes, offset)) = (body_bytes >= HUGE_BYTES).then(best).flatten() {
+            return (offset, left.min(bytes - HEADER_BYTES));
+        }
+        let place = filling.and_then(|segment| self.place_in(segment, body_bytes, left));
+        place.or_else(|| self.place_in(self.emptiest(), body_bytes, left)).expect("the record fits")
+    }
+
+    fn emptiest(&self) -> usize {
         self.by_free_space.last().expect("a file has a segment").1.0 as usize
     }
 
-    /// Finds a place in `segment` for as much as possible of the `left` bytes of a body, or none if another segment
-    /// has a better one. Returns the offset, and how many of those bytes go there.
-    pub(crate) fn place(&mut self, segment: usize, body_bytes: u64, left: u64) -> Option<(u64, u64)> {
+    /// There is none if another segment has a better one.
+    fn place_in(&mut self, segment: usize, body_bytes: u64, left: u64) -> Option<(u64, u64)> {
         let needed = HEADER_BYTES + left;
         let small = body_bytes < LARGE_BYTES;
         let holds = |hole: &Range<u64>| hole.end - hole.start >= needed;
@@ -87,7 +105,9 @@ impl Space {
         let hole =
             after_tail.filter(|hole| small && hole.start == self.tail && holds(hole)).or_else(|| {
                 if self.segments[self.emptiest()].free.pages > 0 {
-                    return self.holes_from(segment, 0).map(pages_inside).find(|pages| !pages.is_empty());
+                    let free =
+                        || self.holes_from(segment, 0).map(pages_inside).filter(|pages| !pages.is_empty());
+                    return free().filter(holds).min_by_key(|it| it.end - it.start).or_else(|| free().next());
                 }
                 if small && left == body_bytes {
                     let whole = self.holes_from(segment, 0).find(holds);
@@ -118,8 +138,8 @@ impl Space {
         assert!(hole.start <= taken.start && taken.end <= hole.end, "{extent:?} is not free");
         let rests = [hole.start..taken.start, taken.end..hole.end];
         let free = rests.iter().fold(free.without(&hole), |free, rest| free.with(rest));
-        holes.splice(at..=at, rests.into_iter().filter(|rest| !rest.is_empty()));
         *entry_bytes += extent.entry_bytes();
+        self.replace_holes(segment, at..at + 1, &rests);
         self.set_free_space(segment, free);
     }
 
@@ -160,14 +180,25 @@ impl Space {
             return;
         }
         let mut new = self.relative(segment, range);
-        let holes = &mut self.segments[segment].holes;
+        let holes = &self.segments[segment].holes;
         let touching = holes.partition_point(|hole| hole.end < new.start)
             ..holes.partition_point(|hole| hole.start <= new.end);
         for hole in &holes[touching.clone()] {
             assert!(hole.end == new.start || hole.start == new.end, "{new:?} is free already");
             new = hole.start.min(new.start)..hole.end.max(new.end);
         }
-        holes.splice(touching, [new]);
+        self.replace_holes(segment, touching, &[new]);
+    }
+
+    fn replace_holes(&mut self, segment: usize, old: Range<usize>, new: &[Range<u32>]) {
+        let (base, is_kept) = (self.layout.whole(segment).start, segment < self.kept);
+        let sized = |hole: &Range<u32>| {
+            let pages = pages_inside(base + u64::from(hole.start)..base + u64::from(hole.end));
+            (is_kept && !pages.is_empty()).then(|| (pages.end - pages.start, pages.start))
+        };
+        let old = self.segments[segment].holes.splice(old, new.iter().filter(|it| !it.is_empty()).cloned());
+        old.filter_map(|hole| sized(&hole)).for_each(|it| _ = self.by_size.remove(&it));
+        self.by_size.extend(new.iter().filter_map(sized));
     }
 
     fn rank(&mut self, segment: usize) {
@@ -224,6 +255,8 @@ fn pages_inside(range: Range<u64>) -> Range<u64> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
@@ -234,16 +267,60 @@ mod tests {
         assert!(space.fits(body_bytes));
         let (mut extents, mut left) = (Vec::new(), body_bytes);
         while left > 0 {
-            let (offset, bytes) = space.place(*filling, body_bytes, left).unwrap_or_else(|| {
-                *filling = space.emptiest();
-                space.place(*filling, body_bytes, left).unwrap()
-            });
+            let (offset, bytes) = space.place(Some(*filling), body_bytes, left);
+            *filling = space.layout.segment_of(offset);
             let extent = Extent { offset, bytes: (HEADER_BYTES + bytes) as u32, label_bytes: 0 };
             space.take(extent);
             extents.push(extent);
             left -= bytes;
         }
         extents
+    }
+
+    /// Conversations grow side by side, and are evicted whole after a random time. Returns the pieces of a record, and for a GB.
+    ///
+    /// A full fragment has `full_bytes`, and a `small_share` of all are far smaller.
+    fn pieces_after_30_turnovers(full_bytes: f64, small_share: f64) -> (f64, f64) {
+        let layout = Layout { file_bytes: 8 << 30, segment_bytes: 16 << 20, seed: 0 };
+        let (mut space, mut filling) = (Space::new(layout, layout.segments(), &[]), 0);
+        let (capacity, mut random) = (layout.file_bytes / 32 * 31, SmallRng::seed_from_u64(1));
+        let (mut open, mut idle) = (vec![Vec::<Extent>::new(); 8], BTreeMap::<u64, Vec<Extent>>::new());
+        let (mut used, mut written, mut last) = (0, 0, Vec::new());
+        while written < 30 * capacity {
+            let bytes = match (random.random_bool(small_share), random.random_bool(0.7)) {
+                (true, _) => 256e3 * random.random::<f64>() * random.random::<f64>(),
+                // Packing makes even full fragments differ a little.
+                (false, true) => full_bytes * random.random_range(0.98..1.0),
+                (false, false) => full_bytes * random.random::<f64>(),
+            } as u64
+                + 1000;
+            while used + bytes + capacity / 32 > capacity {
+                for extent in idle.pop_first().unwrap().1 {
+                    space.free(layout.segment_of(extent.offset), &[extent]);
+                    used -= extent.space_bytes();
+                }
+            }
+            let (extents, owner) =
+                (write(&mut space, &mut filling, bytes), random.random_range(0..open.len()));
+            last.extend((written >= 29 * capacity).then_some(extents.len()));
+            used += extents.iter().map(|it| it.space_bytes()).sum::<u64>();
+            written += bytes;
+            open[owner].extend(extents);
+            if random.random_ratio(1, 30) {
+                idle.insert(written + random.random_range(0..capacity / 5), std::mem::take(&mut open[owner]));
+            }
+        }
+        let pieces = last.iter().sum::<usize>() as f64;
+        (pieces / last.len() as f64, pieces * 1e9 / capacity as f64)
+    }
+
+    #[test]
+    fn a_full_drive_does_not_cut_records_ever_smaller() {
+        let (of_record, of_gb) = pieces_after_30_turnovers(3.8e6, 0.0);
+        assert!(of_record < 1.5 && of_gb < 500.0, "{of_record} pieces, {of_gb} a GB");
+
+        let (of_record, _) = pieces_after_30_turnovers(3.8e6, 0.5);
+        assert!(of_record < 2.0, "{of_record} pieces beside small records");
     }
 
     #[test]

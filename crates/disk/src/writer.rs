@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::device::Device;
 use crate::index::Extents;
-use crate::layout::{Entry, Extent, HEADER_BYTES, Header, PAGE, pages_around};
+use crate::layout::{Entry, Extent, HEADER_BYTES, Header, PAGE, pages_around, summary_bytes};
 use crate::space::{Space, overlap};
 use crate::{Record, RecordId};
 
@@ -22,7 +22,7 @@ pub(crate) struct Writer {
     last_page: Option<(u64, Box<[u8]>)>,
 }
 
-/// A segment whose summary has been discarded so that it may change.
+/// A segment whose summary has been erased so that it may change.
 struct Unlisted {
     segment: usize,
     /// Its pieces, unless there are too many for a summary.
@@ -100,19 +100,14 @@ impl Writer {
         self.next_serial = serial.wrapping_add(1);
         let mut done = 0;
         while done < body_bytes || extents.is_empty() {
-            let left = body_bytes - done;
-            let place =
-                self.filling.as_ref().and_then(|filling| self.space.place(filling.segment, body_bytes, left));
-            let (offset, bytes) = match place {
-                Some(place) => place,
-                None => {
-                    self.flush(planned)?;
-                    self.finish_segment()?;
-                    let segment = self.space.emptiest();
-                    self.filling = Some(self.unlist(segment, 0)?);
-                    self.space.place(segment, body_bytes, left).expect("the record fits")
-                }
-            };
+            let filling = self.filling.as_ref().map(|filling| filling.segment);
+            let (offset, bytes) = self.space.place(filling, body_bytes, body_bytes - done);
+            let segment = self.device.layout().segment_of(offset);
+            if Some(segment) != filling {
+                self.flush(planned)?;
+                self.finish_segment()?;
+                self.filling = Some(self.unlist(segment, 0)?);
+            }
             let range = done as u32..(done + bytes) as u32;
             let header = Header::new(record.id, serial, record.label.len() as u16, body_bytes as u32, range);
             let extent = header.extent(offset);
@@ -191,24 +186,30 @@ impl Writer {
         own_bytes < PAGE && own_bytes + self.space.free_bytes_in(page) < PAGE
     }
 
-    /// Learns what the segment holds, if a summary of it would fit without `leaving_bytes`, and discards its summary.
+    /// Learns what the segment holds, if a summary of it would fit without `leaving_bytes`, and erases its summary.
     fn unlist(&self, segment: usize, leaving_bytes: u64) -> io::Result<Unlisted> {
         let (device, layout) = (&self.device, self.device.layout());
-        let entry_bytes = self.space.entry_bytes(segment) - leaving_bytes;
-        let entries = if entry_bytes == 0 {
+        let (area, had_bytes) = (layout.summary_area(segment), self.space.entry_bytes(segment));
+        let is_written = had_bytes > 0 && device.blank_until(area.start) < area.end;
+        let summary = if is_written { device.read_summary(segment)? } else { None };
+        let summary_bytes = summary.as_deref().map(summary_bytes);
+        let entries = if had_bytes == leaving_bytes {
             Some(Vec::new())
-        } else if layout.summary_fits(segment, entry_bytes) {
+        } else if layout.summary_fits(segment, had_bytes - leaving_bytes) {
             let scan =
                 || device.read_range(layout.data_area(segment)).map(|bytes| layout.scan(segment, &bytes));
-            let mut entries = device.read_summary(segment)?.map_or_else(scan, Ok)?;
+            let mut entries = summary.map_or_else(scan, Ok)?;
             entries.retain(|entry| self.space.free_bytes_in(entry.extent().space()) == 0);
             Some(entries)
         } else {
             None
         };
-        let area = layout.summary_area(segment);
-        if self.space.entry_bytes(segment) > 0 && device.blank_until(area.start) < area.end {
-            device.discard(area)?;
+        match summary_bytes {
+            // To punch a hole holds up every read of the file.
+            Some(bytes) => device.write_zeros(pages_around(area.start..area.start + bytes))?,
+            // Nobody knows how much of a damaged one is left.
+            None if is_written => device.discard(area)?,
+            None => {}
         }
         Ok(Unlisted { segment, entries })
     }

@@ -41,7 +41,25 @@ fn erasing_large_records_writes_only_summaries() {
     let before = drives.usage().written_bytes;
     remove(&drives, all.iter().step_by(2));
     drives.erase_removed().unwrap();
-    assert_eq!(drives.usage().written_bytes - before, 8 * KIB as u64);
+    assert_eq!(
+        drives.usage().written_bytes - before,
+        16 * KIB as u64,
+        "zeros for two summaries, and two new ones"
+    );
+}
+
+#[test]
+fn a_start_does_not_scan_the_segments_that_have_been_emptied() {
+    let host = Host::new(1, 32 * MIB);
+    let (drives, _) = host.open();
+    let all = items(0..24, MIB);
+    write(&drives, &all).unwrap();
+    remove(&drives, &all);
+    drop(drives);
+
+    let (drives, found) = host.open();
+
+    assert!(found.is_empty() && drives.usage().read_bytes <= 32 * KIB as u64, "{:?}", drives.usage());
 }
 
 #[test]
