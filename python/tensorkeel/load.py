@@ -16,12 +16,17 @@ class SessionLoad:
 
 @dataclass(frozen=True)
 class ShardLoad:
-    """The slots from ``shard`` to ``last``. ``hottest_share`` of its requests concern one name."""
+    """The slots from ``shard`` to ``last``. ``hottest_share`` of its requests concern one name.
+
+    ``entries`` counts its ``records`` and their chunks.
+    """
 
     shard: int
     last: int
     requests_per_s: float | None
     hottest_share: float
+    records: int = 0
+    entries: int = 0
 
 
 @dataclass(frozen=True)

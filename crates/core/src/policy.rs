@@ -50,6 +50,10 @@ pub struct ShardLoad {
     pub requests_per_s: Option<f64>,
     /// The share of them that concerns its busiest name, and that no split can divide.
     pub hottest_share: f64,
+    /// How many records it lists.
+    pub records: u64,
+    /// Those and their chunks together. A shard that is full takes no more.
+    pub entries: u64,
 }
 
 /// The load of one session.

@@ -105,6 +105,8 @@ pub struct OwnedShard {
     pub hottest_share: f64,
     /// Names listed.
     pub entries: usize,
+    /// Those and their chunks together.
+    pub size: usize,
     /// Entries that its log still keeps.
     pub log_entries: usize,
 }
@@ -447,6 +449,7 @@ impl Directory {
                 last: replica.config.last,
                 hottest_share: log.hottest_share(),
                 entries: replica.state.entries(),
+                size: crate::state::MAX_ENTRIES - replica.state.room(),
                 log_entries: log.len(),
             })
         })

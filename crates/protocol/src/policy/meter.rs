@@ -171,7 +171,7 @@ impl Meter {
         report: &mut Report,
     ) -> bool {
         let before = std::mem::take(&mut self.shards);
-        for OwnedShard { replica, last, requests, hottest_share, .. } in owned {
+        for OwnedShard { replica, last, requests, hottest_share, entries, size, .. } in owned {
             let (shard, token) = (replica.shard, replica.token);
             let earlier = before.get(&(shard, last));
             let latest = earlier.map(|counter| {
@@ -183,7 +183,15 @@ impl Meter {
                 smooth(counter.per_s, latest.min(counter.latest.unwrap_or(latest)) * request_weight(), span)
             });
             self.shards.insert((shard, last), Counter { token, requests, latest, per_s });
-            report.shards.push(ShardLoad { shard, last, requests_per_s: per_s, hottest_share });
+            let (records, entries) = (entries as u64, size as u64);
+            report.shards.push(ShardLoad {
+                shard,
+                last,
+                requests_per_s: per_s,
+                hottest_share,
+                records,
+                entries,
+            });
         }
         before.keys().eq(self.shards.keys()) && before.values().all(|counter| counter.per_s.is_some())
     }

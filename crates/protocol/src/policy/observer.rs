@@ -92,6 +92,8 @@ impl Observer {
                 last: config.last,
                 requests_per_s: None,
                 hottest_share: 0.0,
+                records: 0,
+                entries: 0,
             };
             let measured = self.shards.get(&config.shard).filter(|shard| shard.last == config.last);
             owner.shards.push(measured.copied().unwrap_or(unmeasured));

@@ -28,6 +28,10 @@ const MAX_SHARDS_PER_NODE: usize = 32;
 /// Nor is one split, or split further, for fewer requests a second than this, which the aftermath of a failover can
 /// come to.
 const MIN_SPLIT_RATE: f64 = 100.0;
+/// A larger shard is split, up to twice that many. It would take long to hand over, and is full at four times this.
+const MAX_SHARD_ENTRIES: u64 = 1 << 20;
+/// So many are split at once. Shards grow alike, and each split holds its shard up for a moment.
+const MAX_SPLITS_BY_SIZE: usize = 4;
 const MAX_PROPOSALS: usize = 64;
 
 /// The default policy for shards.
@@ -68,6 +72,10 @@ impl Policy for SpreadShards {
             return retirements;
         }
         let mut plan = Plan::new(load);
+        plan.split_largest();
+        if !plan.proposals.is_empty() {
+            return plan.proposals;
+        }
         let overloaded = (OVERLOADED.0, OVERLOADED.1 + MARGIN_PER_UNSEATED * others.len() as f64);
         for node in descending(&plan.requests) {
             if plan.requests[node] > plan.limit(overloaded) {
@@ -100,6 +108,22 @@ impl<'a> Plan<'a> {
 
     fn limit(&self, (factor, margin): (f64, f64)) -> f64 {
         (self.mean_requests * factor).max(self.mean_requests + margin)
+    }
+
+    fn split_largest(&mut self) {
+        let all = self.load.nodes.iter().flat_map(|node| &node.shards);
+        // No shard needs more than four parts.
+        if all.clone().count() + 3 * MAX_SPLITS_BY_SIZE > 2 * MAX_SHARDS_PER_NODE * self.load.nodes.len() {
+            return;
+        }
+        let is_divisible =
+            |shard: &&ShardLoad| shard.records > 1 && shard.last.0 - shard.shard.0.0 >= Action::MAX_PARTS;
+        let mut large = Vec::from_iter(all.filter(|it| it.entries > MAX_SHARD_ENTRIES).filter(is_divisible));
+        large.sort_by_key(|shard| std::cmp::Reverse(shard.entries));
+        for shard in large.into_iter().take(MAX_SPLITS_BY_SIZE) {
+            let excess = shard.entries as f64 / MAX_SHARD_ENTRIES as f64;
+            self.split(shard, excess, format!("it lists {} records and chunks", shard.entries));
+        }
     }
 
     fn relieve(&mut self, from: usize) {

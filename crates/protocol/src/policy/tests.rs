@@ -37,6 +37,8 @@ fn founded(hosts: usize, rate: impl Fn(usize) -> f64) -> Load {
             last,
             requests_per_s: Some(rate(i)),
             hottest_share: 0.1,
+            records: 100,
+            entries: 1000,
         });
     }
     Load { nodes, ..Load::default() }
@@ -73,6 +75,8 @@ fn apply(load: &mut Load, action: Action) {
                 shard: ShardId(Slot(start(i) as u32)),
                 last: Slot((start(i + 1) - 1) as u32),
                 requests_per_s: whole.requests_per_s.map(|rate| rate / f64::from(parts)),
+                records: whole.records / u64::from(parts),
+                entries: whole.entries / u64::from(parts),
                 ..whole
             }));
         }
@@ -109,6 +113,20 @@ fn spread(load: &Load, figure: impl Fn(&NodeLoad) -> f64) -> (f64, f64) {
     let figures: Vec<_> = load.nodes.iter().map(figure).collect();
     let order = descending(&figures);
     (figures[order[order.len() - 1]] / mean(&figures), figures[order[0]] / mean(&figures))
+}
+
+#[test]
+fn a_shard_of_over_a_million_entries_is_split_unless_they_are_one_record() {
+    let mut load = founded(3, |_| 0.0);
+    for (at, (records, entries)) in
+        [(9000, 3_000_000), (1, 3_000_000), (9000, 1_000_000)].into_iter().enumerate()
+    {
+        (load.nodes[at].shards[0].records, load.nodes[at].shards[0].entries) = (records, entries);
+    }
+
+    assert_eq!(settle(&SpreadShards, &mut load), 1);
+
+    assert_eq!(Vec::from_iter(load.nodes.iter().map(|node| node.shards.len())), [7, 4, 4]);
 }
 
 #[test]
@@ -276,6 +294,7 @@ fn a_meter_sees_load_that_lasts_and_not_a_burst() {
                 last: Slot(9),
                 requests,
                 hottest_share: 0.0,
+                size: 0,
                 entries: 0,
                 log_entries: 0,
             };
