@@ -22,6 +22,8 @@ tests:
       - {series: 'tensorkeel_damaged_chunks_total{job="tensorkeel",instance="gpu-17"}', values: 0x89 1x30}
       - {series: 'tensorkeel_disk_failed_drives{job="tensorkeel",instance="gpu-17"}', values: 0x59 1x60}
       - {series: 'tensorkeel_disk_slow_drives{job="tensorkeel",instance="gpu-17"}', values: 0x29 1 0x89}
+      - {series: 'tensorkeel_disk_fragments{job="tensorkeel",instance="gpu-17"}', values: 1000x120}
+      - {series: 'tensorkeel_disk_chunks_lacking_parity{job="tensorkeel",instance="gpu-17"}', values: 5x29 1000x9 5x19 200x60}
       - {series: 'tensorkeel_disk_errors_total{job="tensorkeel",instance="gpu-17"}', values: 0x29 1x90}
       - {series: 'tensorkeel_disk_written_bytes_total{job="tensorkeel",instance="gpu-17"}', values: 0+1000x120}
       - {series: 'tensorkeel_disk_unwritten_bytes_total{job="tensorkeel",instance="gpu-17"}', values: 0x59 0+500x60}
@@ -46,6 +48,7 @@ tests:
           - {labels: '{alertname="TensorkeelMemoryPinned"}', value: 1}
           - {labels: '{alertname="TensorkeelMemoryRot"}', value: 1}
           - {labels: '{alertname="TensorkeelDriveInTrouble"}', value: 1}
+          - {labels: '{alertname="TensorkeelChunksLackParity"}', value: 1}
           - {labels: '{alertname="TensorkeelBlocksNotWritten"}', value: 1}
           - {labels: '{alertname="TensorkeelCertificateExpires"}', value: 1}
 

@@ -97,6 +97,14 @@ groups:
         annotations:
           summary: "A drive of {{ $labels.instance }} is slow or failing. Its fragments are read around."
 
+      # A few always do, since full drives do not all evict at the same moment.
+      - alert: TensorkeelChunksLackParity
+        expr: sum by (job) (tensorkeel_disk_chunks_lacking_parity) / sum by (job) (tensorkeel_disk_fragments) > 0.01
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the chunks on the drives lack parity. Losing another host may lose sessions."
+
       - alert: TensorkeelBlocksNotWritten
         expr: >
           sum by (job) (rate(tensorkeel_disk_unwritten_bytes_total[10m]))

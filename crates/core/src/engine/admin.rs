@@ -118,6 +118,8 @@ pub struct DiskStatus {
     pub erasing_bytes: u64,
     /// The fragments on its drives, whoever wrote them.
     pub fragments: u64,
+    /// About how many of their chunks would outlast fewer losses than their groups are meant to. Each holder counts them.
+    pub chunks_lacking_parity: u64,
     /// Payload that was appended here and has yet to be written.
     pub queued_bytes: u64,
     /// Payload that was appended here and never written, for the budget's sake or because the drives were behind or failing.

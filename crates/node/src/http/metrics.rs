@@ -64,6 +64,7 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         ("disk_used_bytes", status.disk.used_bytes, "How much of that is taken. A full cache is normal."),
         ("disk_erasing_bytes", status.disk.erasing_bytes, "What was freed and has yet to be erased."),
         ("disk_fragments", status.disk.fragments, "Fragments of chunks on its drives, whoever wrote them."),
+        ("disk_chunks_lacking_parity", status.disk.chunks_lacking_parity, "About how many of their chunks have less parity than their groups give. Each holder counts them."),
         ("disk_queued_bytes", status.disk.queued_bytes, "Payload that was appended here and has yet to be written."),
         ("disk_failed_drives", status.disk.failed_drives.into(), "Drives that take no writes."),
         ("disk_slow_drives", status.disk.slow_drives.into(), "Drives that were slow recently."),

@@ -40,6 +40,8 @@ pub struct Passes {
     unchecked_since: Time,
     left: Vec<Unsettled>,
     revived: Vec<Unsettled>,
+    /// How many of each stripe lacked parity, when the last pass left them.
+    lacking: BTreeMap<Stripe, u32>,
     retry_pause: Duration,
     retry_at: Time,
 }
@@ -68,6 +70,8 @@ pub struct Unsettled {
     pub record: RecordKey,
     /// A check has shown it, so the group's other nodes may not look at it.
     pub is_from_check: bool,
+    /// It could be read when it was last seen, with less parity than its group gives.
+    pub lacks_parity: bool,
 }
 
 /// A chunk for which another node waits, with its [`Unsettled::is_from_check`] there.
@@ -84,6 +88,10 @@ pub struct Outline {
     pub tallies: Vec<Tally>,
     /// Whether this node is a holder, and not only a previous one.
     pub is_holder: bool,
+    /// The fewest fragments that any of its holders has, unless one is not present.
+    pub fewest_fragments: Option<u32>,
+    /// How many fragments this node has.
+    pub own_fragments: u32,
 }
 
 #[derive(Debug, Clone)]
@@ -138,6 +146,12 @@ impl Passes {
 
     /// A pass over `due` has `left` these chunks. Unless it has [ended](Self::ended), its stripes are still due.
     pub fn leave(&mut self, now: Time, due: &Due, left: Vec<Unsettled>) {
+        if !left.is_empty() || !due.retries.is_empty() || !due.stripes.is_empty() {
+            self.lacking.clear();
+            for it in self.left.iter().chain(&left).filter(|it| it.lacks_parity) {
+                *self.lacking.entry(it.stripe).or_default() += 1;
+            }
+        }
         if left.is_empty() {
             return;
         }
@@ -163,7 +177,8 @@ impl Passes {
         }
         // Any record serves, since a census asks all shards.
         let record = RecordKey::default();
-        let unsettled = |(stripe, chunk)| Unsettled { chunk, stripe, record, is_from_check: false };
+        let unsettled =
+            |(stripe, chunk)| Unsettled { chunk, stripe, record, is_from_check: false, lacks_parity: false };
         self.revived.extend(chunks.into_iter().map(unsettled));
     }
 
@@ -177,8 +192,31 @@ impl Passes {
         }
         self.left.iter().for_each(|it| _ = chunks.remove(&(it.stripe, it.chunk, it.is_from_check)));
         let record = RecordKey::default();
-        let unsettled = |(stripe, chunk, is_from_check)| Unsettled { chunk, stripe, record, is_from_check };
+        let unsettled = |(stripe, chunk, is_from_check)| Unsettled {
+            chunk,
+            stripe,
+            record,
+            is_from_check,
+            lacks_parity: false,
+        };
         self.revived.extend(chunks.into_iter().map(unsettled));
+    }
+
+    /// About how many chunks with a fragment here have less parity than their groups give. It asks nobody.
+    ///
+    /// While a holder is away, those are all of its stripes. Until a pass has seen a changed group, they are what the
+    /// holder with the fewest has yet to get. From then on they are those that the passes have had to leave.
+    pub fn lacking_parity(&self, outlines: &BTreeMap<Stripe, Outline>) -> u64 {
+        let of_stripe = |(stripe, outline): (&Stripe, &Outline)| {
+            let is_seen = self.stripes.get(stripe).is_some_and(|last| last.outline.has_nodes_of(outline));
+            let left = self.lacking.get(stripe).copied().unwrap_or(0).min(outline.own_fragments);
+            u64::from(match outline.fewest_fragments {
+                None => outline.own_fragments,
+                Some(fewest) if !is_seen => left.max(outline.own_fragments.saturating_sub(fewest)),
+                Some(_) => left,
+            })
+        };
+        outlines.iter().map(of_stripe).sum()
     }
 
     /// Makes `stripe` due.

@@ -129,6 +129,11 @@ impl Target {
         seen.fold(least, usize::max).min(self.layout.parity())
     }
 
+    /// Whether the chunk can be read, but would outlast fewer losses than the layout does.
+    pub fn lacks_parity(&self, found: &Locations) -> bool {
+        found.surplus().is_some_and(|surplus| surplus < self.layout.parity())
+    }
+
     /// Whether nothing is amiss but the fragments of holders that are unable.
     pub fn lacks_only_unable(&self, own: &[Fragment], found: &Locations) -> bool {
         let places = || self.nodes.iter().copied().zip(self.layout.fragments());

@@ -34,3 +34,24 @@ fn a_session_in_6_plus_2_outlasts_two_hosts_at_once_again_and_again() {
 fn a_session_in_8_plus_4_outlasts_four_hosts_at_once_again_and_again() {
     story(async || outlasts("8+4", 12, 4).await);
 }
+
+#[test]
+fn chunks_count_as_lacking_parity_from_the_loss_of_a_holder_until_their_repair() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+        let disk = async || anyhow::Ok(sim.client(0).status().await?.disk);
+        assert!(disk().await?.fragments > 0 && disk().await?.chunks_lacking_parity == 0);
+
+        sim.lose_power(3);
+        sim.rest(10).await;
+        assert_eq!(disk().await?.chunks_lacking_parity, disk().await?.fragments);
+
+        sim.wipe_drives(3)?;
+        sim.restart(3);
+        sim.rest(30).await;
+        assert!(disk().await?.fragments > 0 && disk().await?.chunks_lacking_parity == 0);
+        Ok(())
+    });
+}

@@ -513,6 +513,7 @@ impl Disks {
             used_bytes: usage.used_bytes,
             erasing_bytes: usage.erasing_bytes,
             fragments: self.holder.look(Inventory::fragment_count) as u64,
+            chunks_lacking_parity: self.progress.lacking_parity.get(),
             queued_bytes: self.writer.queued_bytes(),
             unwritten_bytes: self.writer.unwritten_bytes(),
             restored_bytes: self.reader.restored_bytes(),

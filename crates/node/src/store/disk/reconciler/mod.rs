@@ -21,7 +21,7 @@ use tensorkeel_core::{ChunkRef, DriveGroup, Namespace, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
-    Standing, Step, Stored, Target, Unsettled, Witness, Witnesses, is_leaving, layout_of,
+    Standing, Step, Stored, Tally, Target, Unsettled, Witness, Witnesses, is_leaving, layout_of,
 };
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::yield_now;
@@ -74,6 +74,8 @@ pub(super) struct Progress {
     pub(super) accepts_evictions: Cell<bool>,
     /// Why a drain's fragments have stayed, in this pass or the last.
     pub(super) obstacle: Cell<Option<&'static str>>,
+    /// See [`Passes::lacking_parity`].
+    pub(super) lacking_parity: Cell<u64>,
     /// Each stripe is here until a pass over it has ended that began later.
     pub(super) demanded: watch::Sender<BTreeSet<Stripe>>,
     /// When this life was first seen to lack what its mirrors have.
@@ -108,6 +110,8 @@ struct Kept {
     is_from_check: bool,
     /// An earlier pass has left it.
     is_retry: bool,
+    /// See [`Unsettled::lacks_parity`].
+    lacks_parity: bool,
 }
 
 /// A chunk for which this node has a step to take.
@@ -154,7 +158,17 @@ impl Reconciler {
                 pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
             }
             let due = passes.due(began, &pass.outlines, || self.holder.change(Inventory::take_touched));
-            self.walk(&due, &pass).await;
+            let keep_counting = async {
+                loop {
+                    sleep(PING_INTERVAL).await;
+                    self.progress.lacking_parity.set(passes.lacking_parity(&self.outlines()));
+                }
+            };
+            tokio::select! {
+                biased;
+                () = self.walk(&due, &pass) => {}
+                () = keep_counting => {}
+            }
             let now = self.groups.clock.now();
             if pass.next_look.get().is_none() {
                 passes.leave(now, &due, pass.left.take());
@@ -167,7 +181,8 @@ impl Reconciler {
             if let written @ 1.. = pass.written.get() {
                 info!(written, took = ?now.since(began), "has moved fragments, or made lost ones again");
             }
-            passes.ended(now, &due, pass.outlines, pass.left.take());
+            passes.ended(now, &due, pass.outlines.clone(), pass.left.take());
+            self.progress.lacking_parity.set(passes.lacking_parity(&pass.outlines));
             self.groups.until_next_look(&mut changed).await;
         }
     }
@@ -179,7 +194,7 @@ impl Reconciler {
     /// Those of the recorded groups of which this node has fragments.
     fn outlines(&self) -> BTreeMap<Stripe, Outline> {
         let (topology, health) = (self.groups.topology(), self.groups.health.borrow());
-        let outline = |stripe| {
+        let outline = |(stripe, Tally { fragments: own_fragments, .. })| {
             let group = self.groups.in_force(stripe)?;
             let reports = group.nodes().filter_map(|key| {
                 let member = topology.member(key)?;
@@ -189,9 +204,17 @@ impl Reconciler {
             });
             let ((nodes, tallies), is_holder) =
                 (reports.unzip(), group.holders.contains(&self.groups.me.key));
-            Some((stripe, Outline { epoch: group.epoch, nodes, tallies, is_holder }))
+            let fragments_of = |key| {
+                let report = health.report_if_present(topology.member(key)?.id)?;
+                Some(report.tallies.get(&stripe).map_or(0, |it| it.fragments))
+            };
+            let fewest_fragments = group.holders.iter().copied().map(fragments_of).min().flatten();
+            Some((
+                stripe,
+                Outline { epoch: group.epoch, nodes, tallies, is_holder, fewest_fragments, own_fragments },
+            ))
         };
-        self.holder.look(|it| Vec::from_iter(it.stripes())).into_iter().filter_map(outline).collect()
+        self.holder.look(|it| it.tallies().clone()).into_iter().filter_map(outline).collect()
     }
 
     /// Why a drain cannot go on. If there is nowhere to go and the operator has accepted that, it gives up all fragments.
@@ -251,7 +274,8 @@ impl Reconciler {
                 let is_due = retry.map_or(due.stripes.contains(&stripe), |it| it.stripe == stripe);
                 // A check and a pass choose different makers. If either stood in for the other, all nodes might wait.
                 if is_due && seen.insert((stripe, kept.stored.id.chunk, is_from_check)) {
-                    batch.push(Kept { is_from_check, is_retry: retry.is_some(), ..kept });
+                    let lacks_parity = retry.is_some_and(|it| it.lacks_parity);
+                    batch.push(Kept { is_from_check, is_retry: retry.is_some(), lacks_parity, ..kept });
                 }
             }
             if batch.len() >= MAX_ITEMS {
@@ -285,6 +309,7 @@ impl Reconciler {
                     record,
                     is_from_check: false,
                     is_retry: false,
+                    lacks_parity: false,
                 }),
             }
         }
@@ -394,7 +419,8 @@ impl Reconciler {
                 chunks.iter().for_each(|(_, kept)| pass.leave(kept));
                 continue;
             };
-            for ((at, kept), found) in chunks.into_iter().zip(found) {
+            for ((at, mut kept), found) in chunks.into_iter().zip(found) {
+                kept.lacks_parity = survey.target.lacks_parity(&found);
                 match survey.target.step(kept.maker(), &kept.own, &found) {
                     Step::Rest if survey.is_complete => {}
                     Step::Wait
@@ -543,8 +569,15 @@ impl Pass {
     }
 
     fn leave(&self, kept: &Kept) {
-        let (Stored { id, stripe, .. }, &Kept { record, is_from_check, .. }) = (&kept.stored, kept);
-        self.left.borrow_mut().push(Unsettled { chunk: id.chunk, stripe: *stripe, record, is_from_check });
+        let (Stored { id, stripe, .. }, &Kept { record, is_from_check, lacks_parity, .. }) =
+            (&kept.stored, kept);
+        self.left.borrow_mut().push(Unsettled {
+            chunk: id.chunk,
+            stripe: *stripe,
+            record,
+            is_from_check,
+            lacks_parity,
+        });
     }
 }
 

@@ -62,6 +62,7 @@ impl Reconciler {
         for _ in 0..MAX_STEPS {
             let (mut erasures, mut writings) = (Vec::new(), Vec::new());
             for mut job in jobs {
+                job.kept.lacks_parity = job.target.lacks_parity(&job.found);
                 match self.step(&mut job, pass) {
                     Step::Rest => {}
                     Step::Erase(fragment, proofs) if job.survey.is_recorded => {
