@@ -29,6 +29,7 @@ HOSTS = 6
 
 def with_client(cache: tk.Cache, name: str | None, keys: Sequence[bytes], parts: list[bytes]) -> int:
     """Takes a turn whose last keys are those of ``parts``, and returns how many blocks it has found."""
+    cache = cache.for_request(len(keys))
     turn, before = cache.turn(name) if name else None, len(keys) - len(parts)
     found = sum(map(len, (turn or cache).stream(keys).batches()))
     if turn:
@@ -40,17 +41,17 @@ def with_client(cache: tk.Cache, name: str | None, keys: Sequence[bytes], parts:
 
 def with_adapter(layer: Layer, name: str | None, keys: Sequence[bytes], parts: list[bytes]) -> int:
     """As `with_client`."""
-    context, before = Context(layer, "bench", PART_BYTES, name), len(keys) - len(parts)
+    context, before = Context(layer, "bench", PART_BYTES, name, request=len(keys)), len(keys) - len(parts)
     batches = list(context.stream(keys))
     assert context.save(before, keys[before:], parts)
     return sum(len(batch.blocks) for batch in batches)
 
 
 def run_rank(
-    orders: Connection, sockets: list[Path], rank: int, args: argparse.Namespace, by_keys: bool
+    orders: Connection, sockets: list[Path], rank: int, engine: str, args: argparse.Namespace, by_keys: bool
 ) -> None:
     """For each host and length that it is sent, it takes a turn and answers with its processor time."""
-    part: dict[str, Any] = {"rank": rank, "ranks": args.ranks, "engine": "bench"}
+    part: dict[str, Any] = {"rank": rank, "ranks": args.ranks, "engine": engine}
     if args.adapter:
         hosts = [partial(with_adapter, Layer(socket, 30, **part)) for socket in sockets]
     else:
@@ -78,14 +79,14 @@ def node_seconds(cluster: tk.LocalCluster, host: int) -> float:
 
 
 def measure(args: argparse.Namespace, by_keys: bool) -> None:
-    blocks, ranks = args.blocks, args.ranks
+    blocks, ranks, engine = args.blocks, args.ranks, tk.draw_engine_name()
     spawning = multiprocessing.get_context("spawn")
     with tk.LocalCluster(hosts=HOSTS, memory="256MiB", metadata_members=1) as cluster:
         sockets, pipes = [cluster.socket(host) for host in range(HOSTS)], []
         for rank in range(ranks):
             ours, theirs = spawning.Pipe()
             spawning.Process(
-                target=run_rank, args=(theirs, sockets, rank, args, by_keys), daemon=True
+                target=run_rank, args=(theirs, sockets, rank, engine, args, by_keys), daemon=True
             ).start()
             theirs.close()
             pipes.append(ours)

@@ -97,7 +97,7 @@ class Engine:
     """One host's ranks."""
 
     def __init__(self, cluster: tk.LocalCluster, host: int, args: Namespace) -> None:
-        self._pipes, spawning, name = [], multiprocessing.get_context("spawn"), f"engine-{host}"
+        self._pipes, spawning, name = [], multiprocessing.get_context("spawn"), tk.draw_engine_name()
         for rank in range(args.ranks):
             ours, theirs = spawning.Pipe()
             arguments = theirs, cluster.socket(host), (name, rank), args, args.there if host else args.here
@@ -158,11 +158,11 @@ def run_rank(orders: Connection, socket: Path, member: tuple[str, int], args: Na
     pool, step = memoryview(pool_of(args.contents, POOL_BYTES // args.ranks, rank)), STAGING_BYTES // part
     layer = Layer(socket, rank=rank, ranks=args.ranks, engine=engine)
     orders.send(os.getpid())
-    for name, have, new, loads in iter(orders.recv, None):
+    for request, (name, have, new, loads) in enumerate(iter(orders.recv, None)):
         keys = tk.Keys([hashlib.sha256(f"{name}/{at}".encode()).digest() for at in range(have + new)])
         orders.send("ready")
         orders.recv()
-        context = Context(layer, "bench", part, name if args.sessions else None)
+        context = Context(layer, "bench", part, name if args.sessions else None, request=request)
         start, found, pinned = time.monotonic(), 0, []
         for batch, _ in context.stream(keys):
             pinned.append(batch)

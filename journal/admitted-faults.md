@@ -19,7 +19,7 @@ Each is described as it was then, and some rows overlap.
 | etcd-rollback-without-witness | An etcd that has gone backwards is used by every node that never saw the lost write, and for good if the disks with its note (at worst one) are lost too, so an acknowledged publish, alias, drain or token is forgotten; signatures are also pruned after two hours and 1,024 starts | open | `etcd-rollback-without-witness` |
 | lifetime-frees-session-in-use | A session with a lifetime is freed while an engine uses it, if its home, or a former home with a view, is cut off for longer than that lifetime | open | `lifetime-frees-session-in-use` |
 | concurrent-revocations-lose-one | Where the authority's directory cannot be locked, as on some network file systems, concurrent `certs --revoke` commands all succeed without a warning and leave some of the certificates off the list | fixed | "Close gaps in revocations, keys and the picker's port" |
-| engines-of-one-name-mix-ranks | Two engines on a host that are given one `engine=` name, or two unnamed ones in one process with complementary ranks, can store a block that neither wrote | open | [Fixed](bugs/engines-of-one-name-mix-ranks.md) once both have connected all ranks. The rest is `half-engines-of-one-name-mix-ranks` |
+| engines-of-one-name-mix-ranks | Two engines on a host that are given one `engine=` name, or two unnamed ones in one process with complementary ranks, can store a block that neither wrote | open | [Fixed](bugs/engines-of-one-name-mix-ranks.md) for named engines: [names are drawn](ranks-name-their-requests.md). Halves of two unnamed ones in one process still look like one |
 | local-hit-serves-rot | A block that rots in memory is served to local engines unless they pass `verify`, until the scrubber finds it within hours, although we promise a matching checksum for every resolve | fixed | [Hits are hashed](bugs/local-hit-serves-rot.md) |
 | engine-can-rewrite-others-blocks | Any engine can map the arena's descriptor writable again and change other engines' and tenants' stored blocks, which local hits then serve unchecked | open | Hits are now checked. A change under a view is `engine-can-rewrite-others-blocks` |
 | refused-peer-seems-dead | A host whose connections a firewall resets, and which the few hosts that are asked to relay cannot reach, seems dead, which costs misses or a takeover | open | `refused-peer-seems-dead` |

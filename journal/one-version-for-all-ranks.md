@@ -1,5 +1,7 @@
 # One version for all ranks
 
+[Named requests](ranks-name-their-requests.md) have replaced all of this, and closed what it left.
+
 The former rule, *sightings*, counted each rank's hits, and kept a rank to an earlier version only while it seemed to be behind. Misses, joined searches and searches of one rank all spoiled the count.
 It was patched three times. `ranks::bindings` replaces it.
 

@@ -19,6 +19,12 @@ def cluster_of(hosts: int, disk: str | None = None) -> tk.LocalCluster:
     return tk.LocalCluster(hosts, "512MiB", disk=disk, metadata_members=1, node_args=["--spare-copies=never"])
 
 
+def two_readers(client, namespace):
+    """The two ranks of an engine, in one request."""
+    part = {"ranks": 2, "engine": tk.draw_engine_name(), "any_ranks": True}
+    return [client.cache(namespace, rank=rank, **part).for_request(0) for rank in range(2)]
+
+
 def altered(blocks: Sequence[tk.Block]) -> tuple[list[bytes], list[bytes]]:
     """The same keys, and plausible numbers that are wrong: each float32 has changed its sign."""
     buffers = [bytearray(block.data) for block in blocks]

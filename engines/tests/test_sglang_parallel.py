@@ -11,7 +11,7 @@ from harness.process import running, until
 from harness.sglang_server import Sglang
 from recording import calls
 from safetensors.torch import load_file
-from support import altered, cluster_of, prompt
+from support import altered, cluster_of, prompt, two_readers
 from tensorkeel.engines.checkout import checkout
 from test_sglang_identity import ADMIN_KEY, send
 
@@ -38,10 +38,7 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
             assert take_turn() == (cold, 640)
 
             # The control: the last rank's parts are really used.
-            kept, last = (
-                client.cache(engine.namespace, rank=rank, ranks=2, any_ranks=True).resolve(stored())
-                for rank in range(2)
-            )
+            kept, last = (it.resolve(stored()) for it in two_readers(client, engine.namespace))
             (keys, parts), cache = altered(last), client.cache(engine.namespace)
             cache.drop()
             cache.put(keys, [bytes(block.data) + part for block, part in zip(kept, parts, strict=True)])

@@ -5,7 +5,7 @@ import torch
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.vllm_server import Vllm, connector
-from support import altered, cluster_of, prompt
+from support import altered, cluster_of, prompt, two_readers
 from tensorkeel.engines.checkout import checkout
 
 
@@ -44,9 +44,7 @@ def test_two_ranks_hand_a_conversation_to_two_others(site):
 
     # The control: the last rank's blocks are really used.
     session = cache.open("chat")
-    kept, last = (
-        client.cache(cache.namespace, rank=rank, ranks=2, any_ranks=True).read("chat") for rank in range(2)
-    )
+    kept, last = (it.read("chat") for it in two_readers(client, cache.namespace))
     keys, parts = altered(last)
     blocks = [bytes(block.data) + bytes(part) for block, part in zip(kept, parts, strict=True)]
     session.append(keys, blocks, at=0, truncate=True)

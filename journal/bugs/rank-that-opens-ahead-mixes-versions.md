@@ -8,7 +8,7 @@
 
 **Fix.** None is kept. Taking that change back would be worse: of random scenes with ranks in step, 38 of 539 mixed versions before it, and none of 448 since.
 
-**Test.** `known_issues/rank-that-opens-ahead-mixes-versions.py` is expected to fail.
+**Test.** `test_a_rank_that_begins_two_turns_ahead_mixes_no_versions` passes since [ranks name their requests](../ranks-name-their-requests.md).
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ from tensorkeel import policy
 from tensorkeel._native import Arena, Block, Keys, __version__, checked, places
 from tensorkeel.blocks import Blocks
 from tensorkeel.cache import Cache
-from tensorkeel.client import Client, connect
+from tensorkeel.client import Client, connect, draw_engine_name
 from tensorkeel.cluster import LocalCluster
 from tensorkeel.errors import (
     Conflict,
@@ -63,6 +63,7 @@ __all__ = [
     "__version__",
     "checked",
     "connect",
+    "draw_engine_name",
     "places",
     "policy",
 ]

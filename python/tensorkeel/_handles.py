@@ -28,6 +28,15 @@ class CacheHandle:
         """The namespace."""
         return self._native.namespace
 
+    def for_request(self, name: str | int) -> Self:
+        """The same rank's cache for one request. Call it once, and keep it. An only rank needs none.
+
+        All ranks give the same ``name``, which the engine uses only once, and make the same resolves, streams
+        and reads. Rank 0 looks, and the others wait for it and take its blocks. So a request has one version
+        of each key, and misses any other. Its sessions and turns inherit it.
+        """
+        return type(self)(self._native.for_request(str(name)))
+
     # A limit bounds waits in overload: the longest call of `workday --load 2` took 4.5 s instead of 13.3. Off
     # because 11 to 15% were then missed instead of 2%, and the tail was no shorter
     # (journal/second-round-benchmarks.md). Set one for sessions whose waits must be bounded, and never for
@@ -58,6 +67,10 @@ class SessionHandle:
     def name(self) -> str:
         """The session's name."""
         return self._native.name
+
+    def for_request(self, name: str | int) -> Self:
+        """The same handle for another request. See `Cache.for_request`."""
+        return type(self)(self._native.for_request(str(name)))
 
     def __len__(self) -> int:
         """How many blocks the session had at this handle's last confirmed call."""

@@ -27,7 +27,7 @@ class Client(ClientHandle):
         rank: int = 0,
         ranks: int = 1,
         engine: str = "",
-        replicated: bool = False,
+        replica: bool = False,
         any_ranks: bool = False,
         tenant: str | None = None,
     ) -> Cache:
@@ -37,16 +37,15 @@ class Client(ClientHandle):
         end, all of one length, and each ``rank`` gives and gets only its own. Every rank must make each
         open, turn, fork, append and put. The last two return once all have, or else raise `Unavailable`.
 
-        To write, ranks in several processes must give one ``engine`` name, which no other engine on this host
-        has. So must engines that share a host and a namespace. Blocks of another number of ranks are missed,
-        unless both sides give ``any_ranks``, which is for blocks laid out by KV head.
+        All give the ``engine`` name that one of them has got from `draw_engine_name`, and find blocks through
+        `Cache.for_request`. A further process that has the same rank says ``replica``, and only reads.
 
-        Writes raise `Unavailable` while each of an engine's processes has a double under that name. An engine
-        that itself has each rank in several processes says ``replicated``, and draws its name at random.
+        Blocks of another number of ranks are missed, unless both sides give ``any_ranks``, which is for
+        blocks laid out by KV head.
 
         A ``tenant`` shares no session and no block with another, or with calls that name none.
         """
-        return Cache(self._native.cache(namespace, (rank, ranks), engine, replicated, any_ranks, tenant))
+        return Cache(self._native.cache(namespace, (rank, ranks), engine, replica, any_ranks, tenant))
 
     def weights(
         self,
@@ -187,3 +186,8 @@ def connect(socket: StrPath | None = None, *, lightly: bool = False, timeout: fl
     touched, and not all at once.
     """
     return Client(_native.connect(socket, lightly, timeout).wait())
+
+
+def draw_engine_name() -> str:
+    """A name that no other engine has. One rank draws it at each start, and sends it to the others."""
+    return _native.draw_engine_name()

@@ -6,7 +6,7 @@ import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
-from subprocess import PIPE
+from itertools import count
 from types import SimpleNamespace
 from typing import TypeVar
 
@@ -21,42 +21,28 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 RANKS = 8
+REQUESTS = count()
 PUT_OF_ONE_RANK = """
 import sys, tensorkeel as tk
 socket, namespace, rank, engine, size = sys.argv[1:]
 cache = tk.connect(socket).cache(namespace, rank=int(rank), ranks=2, engine=engine)
 cache.put([b"key"], [rank.encode() * int(size)], timeout=60)
 """
-ENGINE_OF_ONE_NAME = """
-import sys, tensorkeel as tk
-socket, namespace, *ranks = sys.argv[1:]
-caches = [tk.connect(socket).cache(namespace, rank=int(it), ranks=2, engine="same") for it in ranks]
-print(flush=True)
-for _ in sys.stdin:
-    try:
-        print(len(caches[0].put([b"key"], [b"part"], timeout=60)), flush=True)
-    except tk.Unavailable as error:
-        print(error, flush=True)
-"""
-WORKER_OF_A_POOL = """
-import sys, tensorkeel as tk
-socket, namespace, keeps_cache = sys.argv[1:]
-client = tk.connect(socket)
-for line in sys.stdin:
-    cache = client.cache(namespace, rank=int(line), ranks=2, engine="same")
-    try:
-        outcome = len(cache.put([b"key"], [b"part"], timeout=60))
-    except tk.Unavailable as error:
-        outcome = error
-    if keeps_cache == "False":
-        del cache
-    client.status()
-    print(outcome, flush=True)
-"""
 
 
-def engine(cluster: tk.LocalCluster, host: int, namespace: str, ranks: int = RANKS) -> list[tk.Cache]:
-    return [cluster.connect(host).cache(namespace, rank=rank, ranks=ranks) for rank in range(ranks)]
+def engine(
+    cluster: tk.LocalCluster, host: int, namespace: str, ranks: int = RANKS, any_ranks: bool = False
+) -> list[tk.Cache]:
+    name = tk.draw_engine_name()
+    return [
+        cluster.connect(host).cache(namespace, rank=rank, ranks=ranks, engine=name, any_ranks=any_ranks)
+        for rank in range(ranks)
+    ]
+
+
+def request(caches: list[tk.Cache]) -> list[tk.Cache]:
+    name = next(REQUESTS)
+    return [cache.for_request(name) for cache in caches]
 
 
 def together(call: Callable[[T], R], ranks: Iterable[T]) -> list[R]:
@@ -66,7 +52,7 @@ def together(call: Callable[[T], R], ranks: Iterable[T]) -> list[R]:
 
 def take_turn(caches: list[tk.Cache], name: str, length: int) -> None:
     keys = [f"{name}/{position}".encode() for position in range(length)]
-    turns = [cache.turn(name) for cache in caches]
+    turns = [cache.turn(name) for cache in request(caches)]
     found = min(len(turn.resolve(keys)) for turn in turns)
 
     def append(rank: int) -> None:
@@ -75,32 +61,33 @@ def take_turn(caches: list[tk.Cache], name: str, length: int) -> None:
     together(append, range(len(caches)))
 
 
-@pytest.mark.parametrize(("count", "size"), [(3, 3), (9000, 8), (3, 4 * KIB), (3, 100 * KIB + 1), (3, MIB)])
+@pytest.mark.parametrize(("length", "size"), [(3, 3), (9000, 8), (3, 4 * KIB), (3, 100 * KIB + 1), (3, MIB)])
 def test_each_rank_gets_its_own_parts_on_another_host(
-    shared_cluster: tk.LocalCluster, namespace: str, count: int, size: int
+    shared_cluster: tk.LocalCluster, namespace: str, length: int, size: int
 ) -> None:
-    keys = fresh(count, 1).keys
+    keys = fresh(length, 1).keys
     parts = [Contents(keys, [os.urandom(size) for _ in keys]) for _ in range(RANKS)]
     sessions = [cache.open("agent") for cache in engine(shared_cluster, 0, namespace)]
 
     versions = together(lambda rank: sessions[rank].append(*parts[rank]), range(RANKS))
 
     assert versions == [versions[0]] * RANKS
-    for cache, part in zip(engine(shared_cluster, 1, namespace), parts, strict=True):
+    for cache, part in zip(request(engine(shared_cluster, 1, namespace)), parts, strict=True):
         assert holds(cache.read("agent", verify=True), part)
         assert holds(cache.resolve(keys, versions[0]), part)
-    for cache in engine(shared_cluster, 2, namespace, RANKS // 2):
+    for cache in request(engine(shared_cluster, 2, namespace, RANKS // 2)):
         blocks = cache.read("agent")
-        assert (len(blocks), blocks.missed, len(cache.resolve(keys))) == (0, count, 0)
+        assert (len(blocks), blocks.missed, len(cache.resolve(keys))) == (0, length, 0)
     cache.free("agent")
 
 
-def test_any_number_of_ranks_may_cut_a_block_if_they_ask_to(client: tk.Client, namespace: str) -> None:
-    client.cache(namespace).put([b"key"], [b"abcd"])
-    assert len(client.cache(namespace, rank=1, ranks=2).resolve([b"key"])) == 0
-    assert (
-        client.cache(namespace, rank=1, ranks=2, any_ranks=True).resolve([b"key"])[0].data.tobytes() == b"cd"
-    )
+def test_any_number_of_ranks_may_cut_a_block_if_they_ask_to(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    shared_cluster.connect(0).cache(namespace).put([b"key"], [b"abcd"])
+    for any_ranks, parts in (False, []), (True, [b"ab", b"cd"]):
+        caches = request(engine(shared_cluster, 0, namespace, 2, any_ranks))
+        assert [bytes(block.data) for cache in caches for block in cache.resolve([b"key"])] == parts
 
 
 def test_a_reader_alone_cannot_allow_another_number_of_ranks(
@@ -109,10 +96,12 @@ def test_a_reader_alone_cannot_allow_another_number_of_ranks(
     writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
     together(lambda rank: writers[rank].open("agent").append([b"key"], [b"%d" % rank * 4]), range(2))
 
-    blocks = client.cache(namespace, rank=1, ranks=4, any_ranks=True).read("agent")
-    assert (len(blocks), blocks.missed) == (0, 1)
-    for cache in writers[1], client.cache(namespace, rank=1, ranks=2, any_ranks=True):
-        assert [(block.key, bytes(block.data)) for block in cache.read("agent")] == [(b"key", b"1111")]
+    for cache in request(engine(shared_cluster, 0, namespace, 4, any_ranks=True)):
+        blocks = cache.read("agent")
+        assert (len(blocks), blocks.missed) == (0, 1)
+    for caches in writers, engine(shared_cluster, 0, namespace, 2, any_ranks=True):
+        found = [(block.key, bytes(block.data)) for cache in request(caches) for block in cache.read("agent")]
+        assert found == [(b"key", b"0000"), (b"key", b"1111")]
     assert bytes(client.cache(namespace).read("agent")[0].data) == b"00001111"
 
 
@@ -123,8 +112,8 @@ def store(caches: list[tk.Cache], name: str, part: bytes, length: int = len(PROM
     together(lambda cache: cache.open(name).append(PROMPT[:length], [part] * length), caches)
 
 
-def found_by(cache: tk.Cache) -> bytes:
-    return b"".join(block.data for block in cache.resolve(PROMPT))
+def found_by(finder: tk.Cache | tk.Turn) -> bytes:
+    return b"".join(block.data for block in finder.resolve(PROMPT))
 
 
 @pytest.mark.parametrize("ranks", [2, 4])
@@ -132,8 +121,7 @@ def test_a_turn_with_any_ranks_replaces_blocks_written_without_it(
     shared_cluster: tk.LocalCluster, namespace: str, ranks: int
 ) -> None:
     store(engine(shared_cluster, 0, namespace, 2), "agent", b"old!", 4)
-    client = shared_cluster.connect(0)
-    new = [client.cache(namespace, rank=it, ranks=ranks, engine="new", any_ranks=True) for it in range(ranks)]
+    new = request(engine(shared_cluster, 0, namespace, ranks, any_ranks=True))
     together(lambda cache: cache.put(PROMPT[:6], [b"n"] * 6), new)
 
     turns = [cache.turn("agent") for cache in new]
@@ -146,53 +134,109 @@ def test_a_turn_with_any_ranks_replaces_blocks_written_without_it(
 def test_ranks_find_a_prompt_in_another_session_after_a_rewind(
     shared_cluster: tk.LocalCluster, namespace: str
 ) -> None:
-    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
-    readers = [client.cache(namespace, rank=it, ranks=2, engine="readers") for it in range(2)]
+    writers, readers = (engine(shared_cluster, 0, namespace, 2) for _ in range(2))
     store(writers, "one", b"1")
-    assert [found_by(cache) for cache in readers] == [b"1" * 8] * 2
+    assert [found_by(cache) for cache in request(readers)] == [b"1" * 8] * 2
     store(writers, "two", b"2")
     together(lambda cache: cache.open("one").truncate(2), writers)
-    assert [found_by(cache) for cache in readers] == [b"2" * 8] * 2
+    assert [found_by(cache) for cache in request(readers)] == [b"2" * 8] * 2
 
 
 def test_a_save_between_two_ranks_searches_mixes_no_versions(
     shared_cluster: tk.LocalCluster, namespace: str
 ) -> None:
-    caches = engine(shared_cluster, 0, namespace, 2)
+    caches = request(engine(shared_cluster, 0, namespace, 2))
     store(caches, "one", b"1", 4)
     assert found_by(caches[0]) == b"1111"
     store(caches, "two", b"2")
-    assert found_by(caches[1])[:4] == b"1111"
+    assert found_by(caches[1]) == b"1111"
 
 
-@pytest.mark.parametrize("lead", [2, 5])
-def test_a_rank_that_is_several_searches_behind_gets_no_other_version(
-    shared_cluster: tk.LocalCluster, namespace: str, lead: int
+def test_a_rank_that_searches_again_alone_gets_no_other_version(
+    shared_cluster: tk.LocalCluster, namespace: str
 ) -> None:
-    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
-    first, late = (client.cache(namespace, rank=it, ranks=2, engine="readers") for it in range(2))
-    store(writers, "one", b"1")
-    assert {found_by(cache) for cache in [first] * lead + [late] * (lead - 1)} == {b"1" * 8}
-    writers[0].free("one")
-    store(writers, "two", b"2")
-    assert [found_by(cache) for cache in (late, late, first)] == [b"", b"2" * 8, b"2" * 8]
-
-
-@pytest.mark.parametrize("kept", [0, 2])
-def test_a_late_rank_misses_the_search_whose_version_the_first_has_left_behind(
-    shared_cluster: tk.LocalCluster, namespace: str, kept: int
-) -> None:
-    writers, client = engine(shared_cluster, 0, namespace, 2), shared_cluster.connect(0)
-    first, late = (client.cache(namespace, rank=it, ranks=2, engine="readers") for it in range(2))
-    store(writers, "one", b"1")
+    writers, readers = (engine(shared_cluster, 0, namespace, 2) for _ in range(2))
+    first, late = request(readers)
+    store(writers, "old", b"1")
     assert found_by(first) == b"1" * 8
-    store(writers, "two", b"2")
-    together(lambda cache: cache.open("one").truncate(kept), writers)
-    assert [found_by(cache) for cache in (first, late, late)] == [b"2" * 8, b"", b"2" * 8]
+    writers[0].free("old")
+    store(writers, "new", b"2")
+
+    assert found_by(late) in (b"", b"1" * 8)
+    with pytest.raises(tk.Unavailable, match="rank 0"):
+        late.resolve(PROMPT, timeout=0.2)
+    assert [found_by(cache) for cache in request(readers)] == [b"2" * 8] * 2
+
+
+def test_a_rank_that_begins_two_turns_ahead_mixes_no_versions(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    writers, caches = (engine(shared_cluster, 0, namespace, 2) for _ in range(2))
+    store(writers, "old", b"1")
+    ranks = zip(request(caches), request(caches), strict=True)
+    earlier, later = zip(*([cache.turn("chat") for cache in own] for own in ranks), strict=True)
+    assert found_by(earlier[0]) == b"1" * 8
+    together(lambda cache: cache.open("chat").append([b"other"], [b"c"]), caches)
+    writers[0].free("old")
+    store(writers, "new", b"2")
+
+    assert {found_by(earlier[rank]) for rank in (1, 0, 1)} <= {b"", b"1" * 8}
+    assert [found_by(turn) for turn in later] == [b"2" * 8] * 2
+
+
+def test_a_restart_between_two_ranks_searches_fails_only_that_request() -> None:
+    with tk.LocalCluster(hosts=3, memory="16MiB", metadata_members=1) as cluster:
+        name = tk.draw_engine_name()
+
+        def connect(rank: int) -> tk.Cache:
+            return cluster.connect(0).cache("model", rank=rank, ranks=2, engine=name)
+
+        first = connect(0)
+        store(engine(cluster, 0, "model", 2), "earlier", b"1")
+        held = first.for_request("before").turn("chat").resolve(PROMPT)
+        cluster.kill(0)
+        cluster.restart(0)
+        cluster.wait_ready()
+        retried(lambda: store(engine(cluster, 1, "model", 2), "chat", b"2"))
+
+        late = connect(1)
+        turn = retried(lambda: late.for_request("before").turn("chat"))
+        with pytest.raises(tk.Unavailable, match="rank 0"):
+            turn.resolve(PROMPT, timeout=0.2)
+        assert b"".join(block.data for block in held) == b"1" * 8
+        assert [found_by(cache.turn("chat")) for cache in request([first, late])] == [b"2" * 8] * 2
+
+
+def test_busy_ranks_miss_no_local_block() -> None:
+    """Within seconds they ask for 1.2 million keys."""
+    with tk.LocalCluster(hosts=1, memory="512MiB", metadata_members=1) as cluster:
+        caches = engine(cluster, 0, "model", 2, any_ranks=True)
+        prompts = [tk.Keys([b"%d/%d" % (number, at) for at in range(12_000)]) for number in range(100)]
+        for keys in prompts:
+            cluster.connect(0).cache("model").put(keys, [bytes(2)] * len(keys))
+
+        found = {len(cache.resolve(keys)) for keys in prompts for cache in request(caches)}
+
+        assert found == {12_000}
+
+
+def test_a_lookup_outside_a_request_says_what_to_add(shared_cluster: tk.LocalCluster, namespace: str) -> None:
+    caches = engine(shared_cluster, 0, namespace, 2)
+    store(caches, "chat", b"1")
+    sessions = [cache.open("chat") for cache in caches]
+    for cache, session in zip(caches, sessions, strict=True):
+        with pytest.raises(ValueError, match="for_request"):
+            cache.resolve(PROMPT)
+        with pytest.raises(ValueError, match="for_request"):
+            session.resolve()
+    assert [len(session.for_request("first").resolve()) for session in sessions] == [8, 8]
+    with pytest.raises(ValueError, match="draw_engine_name"):
+        shared_cluster.connect(0).cache(namespace, rank=0, ranks=2).for_request(1)
+    assert len(shared_cluster.connect(0).cache(namespace).for_request(1).read("chat")) == 8
 
 
 def test_a_rank_alone_stores_nothing(shared_cluster: tk.LocalCluster, namespace: str) -> None:
-    first, second = engine(shared_cluster, 0, namespace, 2)
+    first, second = request(engine(shared_cluster, 0, namespace, 2))
     contents = fresh(2)
     with pytest.raises((tk.Unavailable, tk.Unconfirmed)):
         first.put(*contents, timeout=0.2)
@@ -209,52 +253,37 @@ def test_ranks_in_separate_processes_write_together_only_under_a_name(
         return subprocess.run(command, capture_output=True, text=True, check=False).stderr
 
     def stored() -> list[bytes]:
-        caches = engine(shared_cluster, 1, namespace, 2)
+        caches = request(engine(shared_cluster, 1, namespace, 2))
         return [block.data.tobytes() for cache in caches for block in cache.resolve([b"key"])]
 
     for error in together(lambda rank: put(rank, ""), range(2)):
         assert "ValueError: ranks 0 and 1 are in different processes" in error
     assert stored() == []
 
-    assert together(lambda rank: put(rank, "one"), range(2)) == ["", ""]
+    name = tk.draw_engine_name()
+    assert together(lambda rank: put(rank, name), range(2)) == ["", ""]
     assert stored() == [b"0" * size, b"1" * size]
 
 
-@pytest.mark.parametrize("layout", [["01", "10"], ["0", "1", "1", "0"]])
-def test_two_engines_of_one_name_store_nothing_together(
-    shared_cluster: tk.LocalCluster, namespace: str, layout: list[str]
-) -> None:
-    command = [sys.executable, "-c", ENGINE_OF_ONE_NAME, str(shared_cluster.socket(0)), namespace]
-    with ExitStack() as stack:
-        pipes = []
-        for ranks in layout:
-            process = subprocess.Popen([*command, *ranks], stdin=PIPE, stdout=PIPE, text=True)
-            stack.enter_context(process)
-            assert process.stdin
-            assert process.stdout
-            assert process.stdout.readline()
-            pipes.append((process.stdin, process.stdout))
-        for order, _ in pipes[:2]:
-            print(file=order, flush=True)
-        for _, answer in pipes[:2]:
-            assert "under one name" in answer.readline()
-    assert engine(shared_cluster, 0, namespace, 2)[0].prefix_len([b"key"]) == 0
+def test_halves_of_two_engines_store_nothing_together(client: tk.Client, namespace: str) -> None:
+    with pytest.raises(ValueError, match="draw_engine_name"):
+        client.cache(namespace, rank=0, ranks=2, engine="engine")
+    halves = [client.cache(namespace, rank=it, ranks=2, engine=tk.draw_engine_name()) for it in range(2)]
+
+    def put(cache: tk.Cache) -> None:
+        with pytest.raises((tk.Unavailable, tk.Unconfirmed)):
+            cache.put([b"key"], [b"part"], timeout=0.5)
+
+    together(put, halves)
+    assert halves[0].prefix_len([b"key"]) == 0
 
 
-@pytest.mark.parametrize("keeps_cache", [False, True])
-def test_an_engine_whose_processes_exchange_ranks_is_not_taken_for_two(
-    shared_cluster: tk.LocalCluster, namespace: str, keeps_cache: bool
-) -> None:
-    arguments = str(shared_cluster.socket(0)), namespace, str(keeps_cache)
-    with ExitStack() as stack:
-        command = [sys.executable, "-c", WORKER_OF_A_POOL, *arguments]
-        pool = [
-            stack.enter_context(subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True)) for _ in "ab"
-        ]
-        for ranks in "01", "10", "01", "01", "10":
-            for worker, rank in zip(pool, ranks, strict=True):
-                print(rank, file=worker.stdin, flush=True)
-            assert [worker.stdout and worker.stdout.readline() for worker in pool] == ["1\n"] * 2
+def test_a_forked_process_draws_other_names() -> None:
+    script = (
+        "import os, tensorkeel as tk; tk.draw_engine_name(); child = os.fork();"
+        "os.write(1, tk.draw_engine_name().encode() + b' '); child and os.wait()"
+    )
+    assert len(set(subprocess.check_output([sys.executable, "-c", script]).split())) == 2
 
 
 @pytest.mark.parametrize(("rank", "ranks"), [(1, 1), (8, 8), (0, 0), (-1, 2), (0, 65), (0, 1 << 40)])
@@ -283,7 +312,7 @@ def test_a_drain_keeps_each_conversation_on_one_host() -> None:
             homes = {cache.home(name) for cache in caches}
             assert len(homes) == 1
             assert homes != {"host-0"}
-            for rank, cache in enumerate(caches):
+            for rank, cache in enumerate(request(caches)):
                 assert [block.data[-1] for block in cache.read(name)] == [rank] * 4
 
 
@@ -321,13 +350,17 @@ def test_ranks_that_only_read_mix_no_versions(
 ) -> None:
     there = shared_cluster.connect(1).cache(namespace)
     with ExitStack() as stack:
+        name = tk.draw_engine_name()
         layers = [
-            stack.enter_context(closing(Layer(shared_cluster.socket(0), 60, rank=it, ranks=2, engine="e")))
+            stack.enter_context(closing(Layer(shared_cluster.socket(0), 60, rank=it, ranks=2, engine=name)))
             for it in range(2)
         ]
 
-        def find(rank: int) -> list[tk.Block]:
-            return Context(layers[rank], namespace, 1, "chat", writes=False).find([b"key"])
+        def find(rank: int, request: object = "first") -> list[tk.Block]:
+            return Context(layers[rank], namespace, 1, "chat", writes=False, request=request).find([b"key"])
+
+        def find_all(request: int) -> list[bytes]:
+            return [bytes(block.data) for rank in range(2) for block in find(rank, request)]
 
         # No other host need know of a session on this one.
         (there if first_in == "chat" else shared_cluster.connect(0).cache(namespace)).open(first_in).append(
@@ -342,15 +375,49 @@ def test_ranks_that_only_read_mix_no_versions(
 
         first.clear()
         there.free("earlier")
-        until(lambda: [bytes(block.data) for rank in range(2) for block in find(rank)] == [b"b"] * 2)
+        until(lambda: find_all(next(REQUESTS)) == [b"b"] * 2)
 
 
 def test_ranks_that_only_read_find_each_block_as_soon_as_another_host_has_it(
     shared_cluster: tk.LocalCluster, namespace: str
 ) -> None:
     (keys, buffers), session = fresh(20), shared_cluster.connect(1).cache(namespace).open("chat")
-    with closing(Layer(shared_cluster.socket(0), 60, rank=0, ranks=2, engine="e")) as layer:
-        reader = Context(layer, namespace, 2 * KIB, "chat", writes=False)
+    with closing(Layer(shared_cluster.socket(0), 60, rank=0, ranks=2, engine=tk.draw_engine_name())) as layer:
+        reader = Context(layer, namespace, 2 * KIB, "chat", writes=False, request=1)
         for at in range(20):
             session.append([keys[at]], [buffers[at]])
             assert [block.data for block in reader.find(keys)] == [it[: 2 * KIB] for it in buffers[: at + 1]]
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_workers_with_the_same_heads_follow_the_first(
+    shared_cluster: tk.LocalCluster, namespace: str, writes: bool
+) -> None:
+    name, socket = tk.draw_engine_name(), shared_cluster.socket(0)
+    shared_cluster.connect(1).cache(namespace).open("chat").append(PROMPT[:3], [b"ab"] * 3)
+    shared_cluster.connect(1).cache(namespace).put(PROMPT[3:5], [b"ab"] * 2)
+
+    def find(worker: int) -> bytes:
+        with closing(Layer(socket, 60, rank=worker // 2, ranks=2, engine=name, replica=worker % 2 > 0)) as it:
+            context = Context(it, namespace, 1, "chat", writes=writes, request=1)
+            found = b"".join(block.data for block in tk.checked(context.find(PROMPT)))
+            assert context.save(5, PROMPT[5:6], [found[:1]]) == (writes and not it.is_replica)
+            return found
+
+    assert together(find, range(4)) == [b"aaaaa", b"aaaaa", b"bbbbb", b"bbbbb"]
+
+
+def test_ranks_find_a_state_beside_another_version_of_its_prefix(
+    shared_cluster: tk.LocalCluster, namespace: str
+) -> None:
+    name, cache = tk.draw_engine_name(), shared_cluster.connect(0).cache(namespace)
+    cache.put(PROMPT[:2], [b"xy"] * 2)
+    cache.open("chat").append([*PROMPT[:4], b"state"], [b"ab"] * 4 + [b"st"], state=1)
+
+    def find(rank: int) -> bytes:
+        with closing(Layer(shared_cluster.socket(0), 60, rank=rank, ranks=2, engine=name)) as layer:
+            context = Context(layer, namespace, 1, "chat", request=1)
+            found = context.find(PROMPT) + (context.checkpoint(4, [b"state"], may_be_state=True) or [])
+            return b"".join(block.data for block in tk.checked(found))
+
+    assert together(find, range(2)) == [b"aaaas", b"bbbbt"]

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::future::{join_all, try_join_all};
 use smallvec::{SmallVec, smallvec};
@@ -12,6 +13,8 @@ use tensorkeel_core::engine::Part;
 use tensorkeel_core::{Error, Key, KeyList, Result, Version};
 
 use crate::contents::NAMESPACE;
+
+const NAMED: &str = "the engine has a name";
 
 /// One for each rank, in their order.
 #[derive(Debug, Clone, Default)]
@@ -70,10 +73,11 @@ impl<T> Ranks<T> {
 
 impl Cache {
     pub(crate) fn new(clients: &[Client]) -> Result<Self> {
+        let engine = client::draw_engine_name();
         let cache = |(rank, client): (_, &Client)| {
             Ok(client
                 .cache(NAMESPACE)?
-                .for_rank(rank, clients.len() as u32)?
+                .for_rank_of(&engine, rank, clients.len() as u32)?
                 .for_any_ranks()
                 .checked_on_load())
         };
@@ -88,8 +92,13 @@ impl Cache {
         Self(self.each(|_, cache| cache.traced(request_id)))
     }
 
+    fn for_request(&self) -> Self {
+        let name = new_request();
+        Self(self.each(|_, cache| cache.for_request(&name).expect(NAMED)))
+    }
+
     pub(crate) async fn turn(&self, name: &str) -> Result<Turn> {
-        Ranks::of(self.each(|_, cache| cache.turn(name))).await
+        Ranks::of(self.for_request().each(|_, cache| cache.turn(name))).await
     }
 
     pub(crate) async fn fork(&self, parent: &str, child: &str, blocks: Option<u32>) -> Result<Session> {
@@ -107,7 +116,7 @@ impl Cache {
 
     pub(crate) fn stream(&self, keys: &KeyList) -> Result<Stream> {
         let stream = |cache: &client::Cache| Ok(Source::Keys(cache.stream(keys.clone(), None)?.into()));
-        self.0.iter().map(stream).collect::<Result<_>>().map(Ranks)
+        self.for_request().0.iter().map(stream).collect::<Result<_>>().map(Ranks)
     }
 
     pub(crate) async fn put_after(
@@ -123,7 +132,8 @@ impl Cache {
 
 impl Session {
     pub(crate) fn turn(&self) -> Turn {
-        Ranks(self.each(|_, session| session.turn()))
+        let name = new_request();
+        Ranks(self.each(|_, session| session.for_request(&name).expect(NAMED).turn()))
     }
 }
 
@@ -228,6 +238,11 @@ impl Ranks<Vec<Version>> {
         let apart = || Error::Unconfirmed("the ranks were given different versions".into());
         self.0.iter().all(|other| *other == versions).then_some(versions).ok_or_else(apart)
     }
+}
+
+fn new_request() -> String {
+    static REQUESTS: AtomicU64 = AtomicU64::new(0);
+    REQUESTS.fetch_add(1, Relaxed).to_string()
 }
 
 fn share(part: Part, blocks: &[(Key, Bytes)]) -> Vec<(Key, Bytes)> {

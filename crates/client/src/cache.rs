@@ -1,18 +1,16 @@
 //! A namespace, and what can be done with its sessions by name.
 
-use std::hash::{BuildHasher, RandomState};
-use std::num::NonZeroU32;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use tensorkeel_core::engine::{
-    EngineId, FetchLimit, Fork, JointRequest, MAX_CALL_BLOCKS, Opening, Part, Request, Response,
-    SessionRequest, TurnCosts,
+    FetchLimit, Fork, JointRequest, MAX_CALL_BLOCKS, Opening, Part, Request, Response, SessionRequest,
+    TurnCosts,
 };
-use tensorkeel_core::{Error, KeyHash, Name, Namespace, Result, SessionId, Version};
+use tensorkeel_core::{Error, KeyList, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
-use crate::enlistment::Enlistment;
+use crate::engine_name::engine_id;
+use crate::lookup::{Lookup, Question};
 use crate::{Blocks, Client, Session};
 
 /// The caches of one model, weight version, dtype and layout.
@@ -38,37 +36,36 @@ impl Cache {
     /// A block is the ranks' parts end to end, all of one length. Each rank gives and gets only its own, and all see the
     /// same keys and versions. Every rank must make each open, fork, append and put, and repeat it if the others do.
     /// An append or a put returns only once all have made it, and is `Unavailable` if they have not by its timeout.
-    /// Any one rank may read, free or move a session.
+    /// Any one rank may free or move a session.
     ///
-    /// This is for ranks that only read, or that are all in this process: a write of ranks in several is `Invalid`.
-    /// Those, and engines that share a host and a namespace, use [`Self::for_rank_of`].
+    /// This is for ranks that only write, and that are all in this process. All others use [`Self::for_rank_of`].
     pub fn for_rank(&self, rank: u32, ranks: u32) -> Result<Self> {
         self.for_rank_of("", rank, ranks)
     }
 
-    /// As [`Self::for_rank`]. Its calls are joined only with those of ranks that name the same `engine`.
-    /// No other engine on this host may have that name: writes are `Unavailable` while each process has a double.
+    /// As [`Self::for_rank`], for the `engine` whose name [`draw_engine_name`](crate::draw_engine_name) has given.
     pub fn for_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
-        self.for_rank_in(NonZeroU32::new(this_process() as u32 | 1), engine, rank, ranks)
+        let part = Part::new(rank, ranks)?;
+        let part = if ranks > 1 { part.of_engine(engine_id(engine)?) } else { part };
+        if ranks > 1 && !part.is_named() {
+            self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
+        }
+        Ok(Self::new(self.client.with_rank(part, false), self.namespace.clone()))
     }
 
-    /// As [`Self::for_rank_of`], for an engine that has each rank in several processes, of which one writes.
-    /// A second engine of that name cannot be noticed, so draw the name at random.
-    pub fn for_replicated_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
-        self.for_rank_in(None, engine, rank, ranks)
+    /// The same rank's cache in a further process that has this rank. It only reads, and takes what rank 0 finds.
+    #[must_use]
+    pub fn for_replica(&self) -> Self {
+        Self::new(self.client.with_rank(self.client.part, true), self.namespace.clone())
     }
 
-    fn for_rank_in(&self, process: Option<NonZeroU32>, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
-        let engine = match engine {
-            "" => EngineId::Process(this_process()),
-            name => EngineId::Named(KeyHash::of(name.as_bytes()).to_bits()),
-        };
-        let part = Part::new(rank, ranks)?.of_engine(engine).in_process(process);
-        let client = self.client.with_part(part);
-        Ok(Self::new(
-            client.with_enlistment(Enlistment::new(&client, &self.namespace)),
-            self.namespace.clone(),
-        ))
+    /// The same rank's cache for one request. Its sessions, turns and streams inherit that. An only rank needs none.
+    ///
+    /// All ranks give the same `name`, which the engine uses only once, and make the same resolves, streams and reads.
+    /// Rank 0 looks, and the others wait for it and take its blocks. So a request has one version of each key, and misses
+    /// any other. Without a request such a call is `Invalid`, unless it names its versions.
+    pub fn for_request(&self, name: &str) -> Result<Self> {
+        Ok(self.with_client(self.client.for_request(name)?))
     }
 
     // This shares blocks between tensor-parallel sizes. Off because it gives wrong bytes for most layouts. Use it if
@@ -76,7 +73,7 @@ impl Cache {
     /// The same rank's cache, for blocks that readers with any number of ranks cut into that many parts.
     #[must_use]
     pub fn for_any_ranks(&self) -> Self {
-        self.with_part(self.client.part.for_any_ranks())
+        self.with_client(self.client.for_any_ranks())
     }
 
     /// See [`Client::unverified`].
@@ -91,8 +88,8 @@ impl Cache {
         Self::new(self.client.checked_on_load(), self.namespace.clone())
     }
 
-    fn with_part(&self, part: Part) -> Self {
-        Self::new(self.client.with_part(part), self.namespace.clone())
+    pub(crate) fn with_client(&self, client: Client) -> Self {
+        Self::new(client, self.namespace.clone())
     }
 
     /// See [`Client::for_one_call`].
@@ -124,8 +121,16 @@ impl Cache {
 
     /// The session's blocks in local memory, without moving it. [`Error::Miss`] if there is no such session.
     pub async fn read(&self, name: &str) -> Result<Blocks> {
-        let request = JointRequest::Read(self.session_id(name)?, self.client.fetch_limit);
-        self.client.view(&self.namespace, request).await
+        let (session, namespace) = (self.session_id(name)?, &self.namespace);
+        let lookup = Lookup::begin(&self.client, namespace, Question::Read(&session.name), false)?;
+        let request = Request::Session(SessionRequest::Read(session, self.client.fetch_limit));
+        match lookup {
+            None => self.client.view(namespace, request).await,
+            Some(lookup) => {
+                Box::pin(lookup.one(None::<&KeyList>, self.client.for_the_others().view(namespace, request)))
+                    .await
+            }
+        }
     }
 
     /// Creates `child` on this host, sharing the first `blocks` of `parent`, or all of them.
@@ -222,10 +227,4 @@ impl Cache {
     pub(crate) fn session_id(&self, name: &str) -> Result<SessionId> {
         Ok(SessionId { name: Name::new(name)?, namespace: self.namespace.clone() })
     }
-}
-
-/// Processes in separate containers may have one id, and a fork inherits the random keys.
-fn this_process() -> u64 {
-    static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    KEYS.hash_one(std::process::id())
 }

@@ -7,17 +7,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    AdminRequest, ClusterMap, FetchLimit, JointRequest, MAX_LAG, NodeStatus, Part, Partition, Request,
-    Response,
+    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Part, Partition, Request, Response,
 };
 use tensorkeel_core::{Error, Name, Namespace, Result};
-use tokio::time::Instant;
 
 use crate::blocks::Checking;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
-use crate::enlistment::Enlistment;
 use crate::handshake::Paging;
+use crate::lookup::NamedRequest;
 use crate::{Blocks, Cache};
 
 /// How long a call may take unless `with_timeout` says otherwise.
@@ -36,7 +34,11 @@ pub struct Client {
     pub(crate) fetch_limit: Option<FetchLimit>,
     pub(crate) part: Part,
     pub(crate) request_id: u64,
-    _enlistment: Option<Arc<Enlistment>>,
+    /// Another process has its rank too, and that one looks and writes.
+    pub(crate) is_replica: bool,
+    pub(crate) request: Option<Arc<NamedRequest>>,
+    /// Its lookups and counts are its own, though it has other ranks.
+    is_apart: bool,
     /// So many of the last blocks of each append are state.
     pub(crate) state: u32,
     /// When it hashes what it is given.
@@ -47,8 +49,6 @@ struct Endpoint {
     path: PathBuf,
     paging: Paging,
     current: Mutex<Arc<Connection>>,
-    /// When the connection before that one broke.
-    lost_at: Mutex<Option<Instant>>,
     /// Held while reconnecting, so that many callers make one connection.
     reconnecting: Arc<tokio::sync::Mutex<()>>,
 }
@@ -77,8 +77,8 @@ impl Client {
         let path = std::path::absolute(socket).map_err(|error| Error::Invalid(error.to_string()))?;
         let what = format!("connecting to {}: its node may be paused, or still starting", path.display());
         let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
-        let (lost_at, reconnecting) = Default::default();
-        let endpoint = Endpoint { path, paging, current: Mutex::new(connection), lost_at, reconnecting };
+        let reconnecting = Default::default();
+        let endpoint = Endpoint { path, paging, current: Mutex::new(connection), reconnecting };
         Ok(Self {
             endpoint: Arc::new(endpoint),
             timeout: DEFAULT_TIMEOUT,
@@ -86,7 +86,9 @@ impl Client {
             fetch_limit: None,
             part: Part::WHOLE,
             request_id: 0,
-            _enlistment: None,
+            is_replica: false,
+            request: None,
+            is_apart: false,
             state: 0,
             checking: Checking::Upfront,
         })
@@ -127,12 +129,40 @@ impl Client {
         Self { fetch_limit, ..self.clone() }
     }
 
-    pub(crate) fn with_part(&self, part: Part) -> Self {
-        Self { part, ..self.clone() }
+    /// The same client for another rank, which is in no request yet.
+    pub(crate) fn with_rank(&self, part: Part, is_replica: bool) -> Self {
+        Self { part, is_replica, request: None, ..self.clone() }
     }
 
-    pub(crate) fn with_enlistment(&self, enlistment: Option<Enlistment>) -> Self {
-        Self { _enlistment: enlistment.map(Arc::new), ..self.clone() }
+    pub(crate) fn for_any_ranks(&self) -> Self {
+        Self { part: self.part.for_any_ranks(), ..self.clone() }
+    }
+
+    pub(crate) fn for_request(&self, name: &str) -> Result<Self> {
+        let unnamed = Self { request: None, ..self.clone() };
+        if self.is_alone() {
+            return Ok(unnamed);
+        }
+        Ok(Self { request: Some(Arc::new(NamedRequest::new(unnamed, name)?)), ..self.clone() })
+    }
+
+    /// The same client, for a lookup whose blocks are not combined with those that other ranks find.
+    pub(crate) fn apart(&self) -> Self {
+        Self { is_apart: true, ..self.clone() }
+    }
+
+    /// The same client, for the first rank's lookups. They are hashed once they have been passed on.
+    pub(crate) fn for_the_others(&self) -> Self {
+        Self { is_apart: true, checking: self.checking.max(Checking::Never), ..self.clone() }
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.is_apart || self.part == Part::WHOLE
+    }
+
+    /// Whether it looks for all ranks.
+    pub(crate) fn leads(&self) -> bool {
+        self.part.rank() == 0 && !self.is_replica
     }
 
     pub(crate) fn with_state(&self, state: u32) -> Self {
@@ -192,9 +222,11 @@ impl Client {
         self.connection(deadline).await?.call(request, effect, deadline).await
     }
 
-    /// Sends `request` at once if the node is up, and waits for nothing.
+    /// Sends a `request` that has no answer, at once if the node is up.
     pub(crate) fn tell(&self, request: Request) {
-        drop(self.endpoint.current.lock().wire.call(request, u64::MAX));
+        let connection = self.endpoint.current.lock().clone();
+        connection.wire.post(request);
+        connection.wire.send_now();
     }
 
     /// A call that changes something and is answered by [`Response::Done`].
@@ -203,26 +235,11 @@ impl Client {
     }
 
     /// A call that is answered by a view of blocks in `namespace`.
-    pub(crate) async fn view(&self, namespace: &Namespace, request: JointRequest) -> Result<Blocks> {
-        let is_exact = matches!(&request, JointRequest::Search(it) if it.query().versions.is_some());
+    pub(crate) async fn view(&self, namespace: &Namespace, request: Request) -> Result<Blocks> {
         let deadline = self.deadline();
         let connection = self.connection(deadline).await?;
-        let response = connection.call(request.by(self.part), Effect::Reads, deadline).await?;
-        let blocks = self.blocks(connection, namespace, response, deadline).await?;
-        Ok(if is_exact { blocks } else { self.unless_in_doubt(blocks, deadline) })
-    }
-
-    /// `blocks`, whose versions the node has chosen, or a miss of them all if another rank may have other versions.
-    ///
-    /// A node that has restarted does not know what it gave to the ranks that were ahead of this one.
-    pub(crate) fn unless_in_doubt(&self, blocks: Blocks, deadline: Deadline) -> Blocks {
-        let (began, found) = (deadline.at - deadline.timeout, blocks.len() + blocks.arriving());
-        let is_early = || self.endpoint.lost_at.lock().is_some_and(|lost_at| began < lost_at + MAX_LAG);
-        if self.part.ranks() > 1 && found > 0 && is_early() {
-            blocks.none(found + blocks.missed())
-        } else {
-            blocks
-        }
+        let response = connection.call(request, Effect::Reads, deadline).await?;
+        self.blocks(connection, namespace, response, deadline).await
     }
 
     /// The view in `response`, as far as it is sound.
@@ -271,7 +288,6 @@ impl Endpoint {
             let (_reconnecting, deadline) = (reconnecting, Deadline::after(timeout.max(DEFAULT_TIMEOUT)));
             let connection =
                 deadline.bound("reconnecting", Connection::open(&self.path, self.paging)).await??;
-            *self.lost_at.lock() = self.current.lock().wire.broken_at();
             let old = std::mem::replace(&mut *self.current.lock(), connection.clone());
             // Unmapping a dead node's arena frees all of its pages, which takes a while.
             tokio::task::spawn_blocking(|| drop(old));

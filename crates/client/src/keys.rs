@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    Attachment, InTurn, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Response, Search,
+    Attachment, JointWrite, MAX_CALL_BLOCKS, MAX_CALL_KEY_BYTES, Put, Query, Response, Search,
 };
 use tensorkeel_core::{Error, Key, KeyList, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::answered;
+use crate::lookup::{Lookup, Question};
 use crate::payload::Unsent;
 use crate::search::UnsentSearch;
 use crate::{Blocks, Cache, Stream};
@@ -69,28 +70,28 @@ impl Cache {
     /// A key that was put is found wherever it stands in `keys`. A session's blocks are found at the
     /// positions that they have in the session.
     pub async fn resolve(&self, keys: impl Into<KeyList>) -> Result<Blocks> {
-        self.resolve_list(keys.into(), None, 0, None).await
+        let keys = keys.into();
+        self.keyless_query(&keys, None)?;
+        match Lookup::begin(&self.client, self.namespace(), Question::of(&keys), false)? {
+            None => self.resolve_list(keys, None, 0).await,
+            Some(lookup) => {
+                let first = self.with_client(self.client.for_the_others());
+                Box::pin(lookup.one(Some(&keys), first.resolve_list(keys.clone(), None, 0))).await
+            }
+        }
     }
 
-    /// As [`Self::resolve`], ending at the first key that does not have its version.
+    /// As [`Self::resolve`], ending at the first key that does not have its version. Any rank may call it alone.
     pub async fn resolve_exact(&self, keys: impl Into<KeyList>, versions: &[Version]) -> Result<Blocks> {
-        self.resolve_list(keys.into(), Some(versions), 0, None).await
+        self.resolve_list(keys.into(), Some(versions), 0).await
     }
 
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
     pub fn stream(&self, keys: impl Into<KeyList>, versions: Option<&[Version]>) -> Result<Stream> {
-        self.stream_list(keys.into(), versions, None)
-    }
-
-    pub(crate) fn stream_list(
-        &self,
-        keys: KeyList,
-        versions: Option<&[Version]>,
-        turn: Option<Box<InTurn>>,
-    ) -> Result<Stream> {
-        let query = Query { turn, ..self.keyless_query(&keys, versions)? };
-        let search = Search::Stream(query, self.client.fetch_limit);
-        Ok(Stream::new(self.client.clone(), self.namespace().clone(), UnsentSearch { search, keys }))
+        let keys = keys.into();
+        let search = Search::Stream(self.keyless_query(&keys, versions)?, self.client.fetch_limit);
+        let client = if versions.is_some() { self.client.apart() } else { self.client.clone() };
+        Stream::new(client, self.namespace().clone(), UnsentSearch { search, keys })
     }
 
     /// How many blocks [`Self::resolve`] would give now. It moves no payload and pins nothing.
@@ -111,9 +112,8 @@ impl Cache {
         keys: KeyList,
         versions: Option<&[Version]>,
         known: u32,
-        turn: Option<Box<InTurn>>,
     ) -> Result<Blocks> {
-        let query = Query { known, turn, ..self.keyless_query(&keys, versions)? };
+        let query = Query { known, ..self.keyless_query(&keys, versions)? };
         let search = Search::Resolve(query, self.client.fetch_limit);
         UnsentSearch { search, keys }.view(&self.client).await
     }
@@ -125,7 +125,7 @@ impl Cache {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
         let (namespace, versions) = (self.namespace().clone(), versions.map(<[_]>::to_vec));
-        Ok(Query { namespace, keys: Default::default(), versions, known: 0, turn: None })
+        Ok(Query { namespace, keys: Default::default(), versions, known: 0 })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tensorkeel_core::engine::{JointRequest, LongSearch, Request, Response, Search};
+use tensorkeel_core::engine::{LongSearch, Request, Response, Search};
 use tensorkeel_core::{KeyList, RUN_KEYS, Result};
 
 use crate::connection::{Connection, Effect};
@@ -22,23 +22,21 @@ pub(crate) struct UnsentSearch {
 impl UnsentSearch {
     pub(crate) async fn view(self, client: &Client) -> Result<Blocks> {
         let (namespace, deadline) = (self.search.query().namespace.clone(), client.deadline());
-        let is_exact = self.search.query().versions.is_some();
         let (connection, response) = self.send(client).await?;
-        let blocks = client.blocks(connection, &namespace, response, deadline).await?;
-        Ok(if is_exact { blocks } else { client.unless_in_doubt(blocks, deadline) })
+        client.blocks(connection, &namespace, response, deadline).await
     }
 
     pub(crate) async fn send(self, client: &Client) -> Result<(Arc<Connection>, Response)> {
         let (Self { search, keys }, part, deadline) = (self, client.part, client.deadline());
-        let connection = client.connection(deadline).await?;
+        let (connection, is_alone) = (client.connection(deadline).await?, client.is_alone());
         let call = |request| connection.call(request, Effect::Reads, deadline);
         let response = if keys.len() < LONG_KEYS {
-            call(JointRequest::Search(search.of(part.stored_keys(&keys)?.into())).by(part)).await?
+            call(search.by(part.stored_keys(&keys)?.into(), part, is_alone)).await?
         } else {
             let mut runs = Vec::from_iter(keys.run_digests(None));
             loop {
                 let rest = keys.slice(runs.len() * RUN_KEYS..keys.len());
-                let long = LongSearch { part, search: search.clone(), runs: runs.clone(), rest };
+                let long = LongSearch { part, is_alone, search: search.clone(), runs: runs.clone(), rest };
                 match call(Request::LongSearch(Box::new(long))).await? {
                     Response::KnownRuns(known) if (known as usize) < runs.len() => {
                         runs.truncate(known as usize)

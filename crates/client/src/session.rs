@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Listing, Outline, Overlap, Part, Rank,
-    Request, Response, SessionRequest,
+    Append, Certainty, FetchLimit, Handle, JointRequest, JointWrite, Outline, Overlap, Part, Rank, Request,
+    Response, SessionRequest,
 };
 use tensorkeel_core::{ClusterId, Error, Key, KeyHash, KeyList, Name, Result, SessionId, Version};
 use tokio::time::Instant;
@@ -17,6 +17,7 @@ use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 use crate::keys::check_count;
 use crate::length::Length;
+use crate::lookup::{Lookup, Question};
 use crate::payload::Unsent;
 use crate::{Blocks, Cache, Client, Stream, Turn};
 
@@ -93,6 +94,11 @@ impl Session {
     #[must_use]
     pub fn unverified(&self) -> Self {
         self.with_client(self.client.unverified())
+    }
+
+    /// The same handle for another request. See [`Cache::for_request`].
+    pub fn for_request(&self, name: &str) -> Result<Self> {
+        Ok(self.with_client(self.client.for_request(name)?))
     }
 
     pub(crate) fn with_client(&self, client: Client) -> Self {
@@ -179,7 +185,14 @@ impl Session {
     // to 14 ms, was within the noise (journal/streaming.md).
     /// As [`Self::resolve_first`], but returns once `at_least` blocks are local. See [`Blocks::arriving`].
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
-        self.view(limit, Some(at_least.min(limit))).await
+        let (id, at_least) = (&self.shared.id, Some(at_least.min(limit)));
+        match Lookup::begin(&self.client, &id.namespace, Question::Listed(&id.name, limit), false)? {
+            None => self.view(limit, at_least).await,
+            Some(lookup) => {
+                let first = self.with_client(self.client.for_the_others());
+                Box::pin(lookup.one(None::<&KeyList>, first.view(limit, at_least))).await
+            }
+        }
     }
 
     /// The first batch of [`Self::stream`].
@@ -192,12 +205,14 @@ impl Session {
         let connection = self.client.connection(deadline).await?;
         let (handle, certainty) = self.as_landed(&connection, deadline).await?;
         let (session, fetch_limit) = (self.shared.id.clone(), self.client.fetch_limit);
-        let listing = Listing { session, handle, certainty, limit, at_least, fetch_limit };
-        let request = JointRequest::List(listing).by(self.client.part);
-        let (response, namespace) =
-            (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
-        let blocks = self.client.blocks(connection, namespace, response, deadline).await?;
-        Ok(self.client.unless_in_doubt(blocks, deadline))
+        let request = Request::Session(match at_least {
+            Some(at_least) => {
+                SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit }
+            }
+            None => SessionRequest::Stream { session, handle, certainty, limit, fetch_limit },
+        });
+        let response = connection.call(request, Effect::Reads, deadline).await?;
+        self.client.blocks(connection, &self.shared.id.namespace, response, deadline).await
     }
 
     /// The handle with the changes that are known to have landed, and what is known of the others.
@@ -339,7 +354,8 @@ impl Session {
         let count =
             self.overlap(at, &unsent, deadline).await.ok().map(|it| it.repeated).filter(|it| *it > 0)?;
         let left = deadline.at.saturating_duration_since(Instant::now());
-        let listed = self.with_timeout(left / 2).resolve_first(at + count).await;
+        let listed =
+            self.with_client(self.client.with_timeout(left / 2).apart()).resolve_first(at + count).await;
         let Ok(listed) = listed else { return Some(unsent) };
         deadline.bound("comparing blocks", unsent.over(listed.after(at), count as usize)).await.ok()
     }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::JointRequest;
-use tensorkeel_core::{Namespace, Result, SessionId};
+use tensorkeel_core::engine::{KeyRequest, Provenance, Request, SessionRequest};
+use tensorkeel_core::{KeyList, Namespace, Result, SessionId};
 use tokio::time::Instant;
 
 use crate::connection::Effect;
+use crate::lookup::{Lookup, Question};
 use crate::search::UnsentSearch;
 use crate::{Blocks, Client, Session};
 
@@ -16,6 +17,14 @@ use crate::{Blocks, Client, Session};
 /// arrived stays pinned until it is taken, or until the stream and its last batch are dropped.
 #[derive(Debug)]
 pub struct Stream {
+    own: OwnStream,
+    /// Among several ranks, only the first reads `own`. The others check its blocks against their keys, if they have any.
+    shared: Result<Option<Box<Lookup>>>,
+    keys: Option<KeyList>,
+}
+
+#[derive(Debug)]
+struct OwnStream {
     /// Its timeout is what the stream has left.
     client: Client,
     namespace: Namespace,
@@ -34,21 +43,31 @@ enum State {
 }
 
 impl Stream {
-    pub(crate) fn new(client: Client, namespace: Namespace, first: UnsentSearch) -> Self {
-        Self { client, namespace, session: None, state: State::New(first) }
+    pub(crate) fn new(client: Client, namespace: Namespace, first: UnsentSearch) -> Result<Self> {
+        let shared = Lookup::begin(&client, &namespace, Question::of(&first.keys), true)?;
+        let keys = shared.is_some().then(|| first.keys.clone());
+        Ok(Self::of(
+            OwnStream { client, namespace, session: None, state: State::New(first) },
+            Ok(shared),
+            keys,
+        ))
     }
 
     pub(crate) fn of_session(client: Client, id: SessionId, handle: Session, limit: u32) -> Self {
-        Self {
-            client,
-            namespace: id.namespace.clone(),
-            session: Some(id),
-            state: State::NewOf(handle, limit),
+        let shared = Lookup::begin(&client, &id.namespace, Question::Listed(&id.name, limit), true);
+        let (namespace, state) = (id.namespace.clone(), State::NewOf(handle, limit));
+        Self::of(OwnStream { client, namespace, session: Some(id), state }, shared, None)
+    }
+
+    fn of(mut own: OwnStream, shared: Result<Option<Box<Lookup>>>, keys: Option<KeyList>) -> Self {
+        if matches!(shared, Ok(Some(_))) {
+            own.client = own.client.for_the_others();
         }
+        Self { own, shared, keys }
     }
 
     pub(crate) fn set_timeout(&mut self, timeout: Duration) {
-        self.client = self.client.with_timeout(timeout);
+        self.own.client = self.own.client.with_timeout(timeout);
     }
 
     /// All blocks that have become local since the last call, or `None` after the last batch.
@@ -56,6 +75,17 @@ impl Stream {
     /// Only the last batch can be empty. It has no [`Blocks::arriving`], and says how many were [`Blocks::missed`].
     /// An error ends the stream, and so does dropping this future. Earlier batches stay valid.
     pub async fn next(&mut self) -> Result<Option<Blocks>> {
+        let Some(lookup) = self.shared.as_mut().map_err(|error| error.clone())? else {
+            return self.own.next().await;
+        };
+        let keys = self.keys.as_ref().map(|keys| keys.slice(lookup.given() as usize..keys.len()));
+        let find = async { Ok(self.own.next().await?.map(|batch| (batch, Provenance::default()))) };
+        Ok(Box::pin(lookup.next(keys.as_ref(), find)).await?.map(|(batch, _)| batch))
+    }
+}
+
+impl OwnStream {
+    async fn next(&mut self) -> Result<Option<Blocks>> {
         let began = Instant::now();
         let batch = match std::mem::replace(&mut self.state, State::Ended) {
             State::New(search) => search.view(&self.client).await?,
@@ -64,7 +94,7 @@ impl Stream {
             State::Ended => return Ok(None),
         };
         if batch.arriving() > 0 {
-            self.set_timeout(self.client.timeout().saturating_sub(began.elapsed()));
+            self.client = self.client.with_timeout(self.client.timeout().saturating_sub(began.elapsed()));
             self.state = State::After(batch.clone());
         }
         Ok(Some(batch))
@@ -73,11 +103,11 @@ impl Stream {
     async fn batch_after(&self, last: Blocks) -> Result<Blocks> {
         let (connection, pin) = last.pin();
         let request = match self.session.clone() {
-            Some(session) => JointRequest::NextListed(session, pin),
-            None => JointRequest::Next(self.namespace.clone(), pin),
+            Some(session) => Request::Session(SessionRequest::Next(session, pin)),
+            None => Request::Keys(KeyRequest::Next(pin)),
         };
         let deadline = self.client.deadline();
-        let response = connection.call(request.by(self.client.part), Effect::Reads, deadline).await?;
+        let response = connection.call(request, Effect::Reads, deadline).await?;
         self.client.blocks(connection.clone(), &self.namespace, response, deadline).await
     }
 }

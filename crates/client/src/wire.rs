@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 use tensorkeel_core::engine::{
-    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, Request, Response, View, WeightsResponse,
+    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, PinId, Request, Response, View, WeightsResponse,
 };
 use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::Interest;
@@ -84,7 +84,6 @@ struct State {
     retired: bool,
     /// No more answers will come, and why.
     broken: Option<Arc<str>>,
-    broken_at: Option<Instant>,
     /// A call that had left in part was withdrawn, so nothing can follow.
     is_cut: bool,
     shedding: Shedding,
@@ -124,11 +123,6 @@ impl Wire {
 
     pub(crate) fn is_broken(&self) -> bool {
         self.state.lock().broken.is_some()
-    }
-
-    /// When it was found to be broken.
-    pub(crate) fn broken_at(&self) -> Option<Instant> {
-        self.state.lock().broken_at
     }
 
     pub(crate) fn unanswered(&self) -> usize {
@@ -191,6 +185,9 @@ impl Wire {
     /// Ends the pin of `view`: with the next call, or else the sooner the more memory is at stake.
     pub(crate) fn release(&self, view: &View) {
         self.pins.remove(view.pin);
+        if view.pin == PinId::NONE {
+            return;
+        }
         let mut state = self.state.lock();
         state.released_bytes += view.bytes;
         let linger = if state.released_bytes <= LONG_LINGER_BYTES { LONG_LINGER } else { LINGER };
@@ -280,7 +277,7 @@ impl Wire {
     }
 
     fn deliver(&self, answer: Answer) {
-        if let Ok(Response::View(view)) = &answer.result {
+        if let Ok(Response::View(view) | Response::Taken(view, _)) = &answer.result {
             self.pins.add_view(view);
         }
         let waiter = {
@@ -304,7 +301,7 @@ impl Wire {
 
     fn give_back(&self, outcome: Outcome) {
         match outcome {
-            Ok(Ok(Response::View(view))) => self.release(&view),
+            Ok(Ok(Response::View(view) | Response::Taken(view, _))) => self.release(&view),
             Ok(Ok(Response::Weights(WeightsResponse::Opened(opened)))) => {
                 self.post(Request::Release(opened.pin))
             }
@@ -341,7 +338,6 @@ impl State {
     /// Ends every call. Those that have not left whole are withdrawn, since their callers are told that nothing was written.
     fn fail(&mut self, reason: Arc<str>) {
         self.changes.clear();
-        self.broken_at.get_or_insert_with(Instant::now);
         let reason = self.broken.get_or_insert(reason);
         let mut waiters = Vec::from_iter(self.waiting.drain().map(|(_, waiter)| waiter));
         waiters.sort_unstable_by_key(|waiter| waiter.start);

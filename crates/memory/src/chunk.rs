@@ -250,7 +250,8 @@ impl Drop for Chunk {
 }
 
 impl WeakChunk {
-    pub(crate) fn upgrade(&self) -> Option<Chunk> {
+    /// The chunk, if anybody still holds it.
+    pub fn upgrade(&self) -> Option<Chunk> {
         self.0.upgrade().map(Chunk)
     }
 

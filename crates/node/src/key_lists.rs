@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_core::engine::{JointRequest, LongSearch, MAX_CALL_BLOCKS, Part, Request};
+use tensorkeel_core::engine::{LongSearch, MAX_CALL_BLOCKS, Part, Request};
 use tensorkeel_core::{Digest, Error, Key, KeyList, RUN_KEYS, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -78,7 +78,7 @@ impl Lists {
     }
 
     fn expand(&mut self, long: LongSearch) -> Result<Result<Request, u32>> {
-        let LongSearch { part, search, mut runs, rest } = long;
+        let LongSearch { part, is_alone, search, mut runs, rest } = long;
         let left_out = runs.len();
         if left_out * RUN_KEYS + rest.len() > MAX_CALL_BLOCKS {
             return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} blocks")));
@@ -99,7 +99,7 @@ impl Lists {
             _ => self.lists[place].front(common),
         };
         list.continue_with(part, &rest.slice((common - left_out) * RUN_KEYS..rest.len()), runs)?;
-        let request = JointRequest::Search(search.of(list.keys.clone())).by(part);
+        let request = search.by(list.keys.clone(), part, is_alone);
         let mut bytes = list.bytes() + self.lists.iter().map(List::bytes).sum::<usize>();
         while (bytes > self.max_bytes || self.lists.len() >= MAX_LISTS)
             && let Some(oldest) = self.lists.pop_front()
@@ -158,18 +158,17 @@ mod tests {
             keys: Arc::default(),
             versions: None,
             known: 0,
-            turn: None,
         };
         let (search, all) = (Search::PrefixLen(query), Vec::from_iter(keys.run_digests(None)));
         let mut attempt = |known: usize| {
             let (runs, rest) = (all[..known].to_vec(), keys.slice(known * RUN_KEYS..keys.len()));
-            lists.expand(LongSearch { part, search: search.clone(), runs, rest }).unwrap()
+            lists.expand(LongSearch { part, is_alone: false, search: search.clone(), runs, rest }).unwrap()
         };
         let (request, sent) = match attempt(all.len()) {
             Ok(request) => (request, 0),
             Err(known) => (attempt(known as usize).unwrap(), all.len() - known as usize),
         };
-        assert!(request == JointRequest::Search(search.of(part.stored_keys(&keys).unwrap().into())).by(part));
+        assert!(request == search.by(part.stored_keys(&keys).unwrap().into(), part, false));
         sent
     }
 

@@ -64,22 +64,20 @@ impl Turns {
             }
             SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit } => {
                 let (blocks, purpose) = (at_least..=limit, purpose(fetch_limit));
-                let resolve = async || {
-                    sessions.resolve(engine, &session, (handle, certainty), blocks, purpose, deadline).await
-                };
-                sessions
-                    .shared_view(engine, (&session, handle, certainty), limit, resolve)
-                    .await
-                    .map(Response::View)
+                let resolve =
+                    sessions.resolve(engine, &session, (handle, certainty), blocks, purpose, deadline);
+                resolve.await.map(Response::View)
             }
             SessionRequest::Stream { session, handle, certainty, limit, fetch_limit } => {
-                let (id, purpose) = (session.clone(), purpose(fetch_limit));
-                let stream =
-                    async || sessions.stream(engine, id, (handle, certainty), limit, purpose, deadline).await;
-                sessions
-                    .shared_view(engine, (&session, handle, certainty), limit, stream)
-                    .await
-                    .map(Response::View)
+                let stream = sessions.stream(
+                    engine,
+                    session,
+                    (handle, certainty),
+                    limit,
+                    purpose(fetch_limit),
+                    deadline,
+                );
+                stream.await.map(Response::View)
             }
             SessionRequest::Next(_, after) => engine.next(after).await.map(Response::View),
             SessionRequest::PrefixLen { session, handle, keys } => {

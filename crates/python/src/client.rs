@@ -16,6 +16,11 @@ use crate::stream::{Source, Stream};
 use crate::turn::Turn;
 
 #[pyfunction]
+pub(crate) fn draw_engine_name() -> String {
+    tensorkeel_client::draw_engine_name()
+}
+
+#[pyfunction]
 pub(crate) fn connect(socket: Option<PathBuf>, lightly: bool, timeout: Timeout) -> Call {
     let socket = socket.unwrap_or_else(default_socket);
     Call::new(async move {
@@ -48,7 +53,7 @@ impl Client {
         namespace: &str,
         part: (Count, Count),
         engine: &str,
-        replicated: bool,
+        replica: bool,
         any_ranks: bool,
         tenant: Option<&str>,
     ) -> PyResult<Cache> {
@@ -57,10 +62,8 @@ impl Client {
             cache = cache.for_tenant(tenant).or_raise()?;
         }
         let (rank, ranks) = part;
-        let cache = match replicated {
-            true => cache.for_replicated_rank_of(engine, rank.0, ranks.0).or_raise()?,
-            false => cache.for_rank_of(engine, rank.0, ranks.0).or_raise()?,
-        };
+        let cache = cache.for_rank_of(engine, rank.0, ranks.0).or_raise()?;
+        let cache = if replica { cache.for_replica() } else { cache };
         Ok(Cache(Local::new(if any_ranks { cache.for_any_ranks() } else { cache })))
     }
 
@@ -92,6 +95,10 @@ impl Cache {
 
     fn checked_on_load(&self) -> PyResult<Self> {
         Ok(Self(Local::new(self.0.get()?.checked_on_load())))
+    }
+
+    fn for_request(&self, name: &str) -> PyResult<Self> {
+        Ok(Self(Local::new(self.0.get()?.for_request(name).or_raise()?)))
     }
 
     fn open(&self, name: String, timeout: Timeout) -> PyResult<Call> {

@@ -33,6 +33,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(blocks::checked, module)?)?;
     module.add_function(wrap_pyfunction!(blocks::places, module)?)?;
     module.add_function(wrap_pyfunction!(client::connect, module)?)?;
+    module.add_function(wrap_pyfunction!(client::draw_engine_name, module)?)?;
     module.add_function(wrap_pyfunction!(cluster::start_cluster, module)?)?;
     module.add_class::<arena::Arena>()?;
     module.add_class::<blocks::Block>()?;

@@ -7,6 +7,7 @@ use tensorkeel_client::Position;
 use crate::arguments::{self, Count, Timeout};
 use crate::blocks::Pin;
 use crate::call::Call;
+use crate::errors::OrRaise;
 use crate::process::Local;
 use crate::stream::{Source, Stream};
 
@@ -32,6 +33,10 @@ impl Session {
 
     fn __len__(&self) -> PyResult<usize> {
         Ok(self.0.get()?.len() as usize)
+    }
+
+    fn for_request(&self, name: &str) -> PyResult<Self> {
+        Ok(Self::new(self.0.get()?.for_request(name).or_raise()?))
     }
 
     fn append(

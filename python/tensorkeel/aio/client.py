@@ -24,12 +24,12 @@ class Client(ClientHandle):
         rank: int = 0,
         ranks: int = 1,
         engine: str = "",
-        replicated: bool = False,
+        replica: bool = False,
         any_ranks: bool = False,
         tenant: str | None = None,
     ) -> Cache:
         """See `tensorkeel.Client.cache`."""
-        return Cache(self._native.cache(namespace, (rank, ranks), engine, replicated, any_ranks, tenant))
+        return Cache(self._native.cache(namespace, (rank, ranks), engine, replica, any_ranks, tenant))
 
     async def weights(
         self,

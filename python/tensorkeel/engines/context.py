@@ -1,13 +1,15 @@
 """One request's blocks in the layer: in its session if it names one, and otherwise by their keys alone."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import tensorkeel as tk
 from tensorkeel._types import Buffer
 from tensorkeel.engines.joined import Joined
-from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.layer import Layer, Request
+
+T = TypeVar("T")
 
 
 class Batch(NamedTuple):
@@ -26,6 +28,7 @@ class Context:
     A name that no session can have counts as none, since an engine's clients choose it.
     Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
     Unless it ``fetches``, it finds only what this host has.
+    Several ranks name their ``request``, and make the same calls except for `expected` and `has_checkpoint`.
     """
 
     def __init__(
@@ -37,6 +40,7 @@ class Context:
         *,
         writes: bool = True,
         fetches: bool = True,
+        request: object = None,
     ) -> None:
         self.stored = 0
         """How many blocks from the start need not be saved."""
@@ -44,7 +48,14 @@ class Context:
         """Whether the last stream has left out blocks that may exist."""
         self._fetches = fetches
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
-        self._name, self._writes = session, writes
+        self._name, self._writes = session, writes and not layer.is_replica
+        # The first rank's turn then finds the blocks, and the stream by keys follows that.
+        self._follows_turn = writes and layer.is_replica and layer.has_other_ranks
+        if request is None and layer.has_other_ranks:
+            raise ValueError("several ranks must name their request")
+        self._request = Request(request)
+        # The way to a state may lead through another version of the prefix, which is not used.
+        self._checkpoints = Request(f"{request} checkpoints")
         self._turn: tk.Turn | None = None
         self._keys = tk.Keys()
         self._saved_keys: list[bytes] = []
@@ -71,15 +82,11 @@ class Context:
         self._keys, self.stored, self.was_shed = tk.Keys(keys), 0, False
         self._saved_keys = []
         if self._name is not None and self._writes:
-            self._turn = self._layer.attempt(self._namespace, self._open)
-        elif self._name is not None and self._layer.has_other_ranks:
-            # Ranks get one version among their reads, and among their searches, but not across the two.
-            # So the read only brings the session here, and the search gives all blocks.
-            self._layer.attempt(self._namespace, self._read)
-        elif self._name is not None:
-            listed = self._layer.attempt(self._namespace, self._read)
+            self._turn = self._look(self._open)
+        elif self._name is not None and not self._follows_turn:
+            listed = self._look(self._read)
             yield Batch(self._take(listed, listed.count_with(self._keys)) if listed else Joined(), False)
-        batches = iter(self._layer.attempt(self._namespace, self._begin) or ())
+        batches = iter(self._look(self._begin) or ())
         while (blocks := self._layer.attempt(self._namespace, lambda _: next(batches, None))) is not None:
             if blocks.shed:
                 self.was_shed = True
@@ -97,7 +104,7 @@ class Context:
         def count(cache: tk.Cache) -> int:
             if self._turn is not None:
                 return self._turn.prefix_len(keys, timeout=timeout)
-            start = 0 if self._name is None or self._layer.has_other_ranks else given
+            start = 0 if self._name is None or self._follows_turn else given
             return start + cache.prefix_len(keys[start:], timeout=timeout)
 
         return self._layer.attempt(self._namespace, count) or 0
@@ -165,18 +172,24 @@ class Context:
     def checkpoint(self, position: int, keys: list[bytes], *, may_be_state: bool) -> list[tk.Block] | None:
         """All of the checkpoint with these keys, which follows so many blocks of the last stream."""
         for wanted in self._ways_to(position, keys, may_be_state):
-            found = self._layer.attempt(self._namespace, partial(self._gather, wanted))
+            # A rank that has only counted an absent one must not be waited for.
+            if self._layer.has_other_ranks and not self._has_all(wanted):
+                continue
+            found = self._look(partial(self._gather, wanted), self._checkpoints)
             if found and len(found) == len(wanted):
                 return found[-len(keys) :]
         return None
 
     def has_checkpoint(self, position: int, keys: list[bytes], *, may_be_state: bool) -> bool:
         """Whether `checkpoint` would give it now. It moves no payload."""
-        for wanted in self._ways_to(position, keys, may_be_state):
-            count = partial(tk.Cache.prefix_len, keys=wanted, timeout=self._layer.timeout)
-            if self._layer.attempt(self._namespace, count) == len(wanted):
-                return True
-        return False
+        return any(map(self._has_all, self._ways_to(position, keys, may_be_state)))
+
+    def _has_all(self, keys: Sequence[bytes]) -> bool:
+        count = partial(tk.Cache.prefix_len, keys=keys, timeout=self._layer.timeout)
+        return self._layer.attempt(self._namespace, count) == len(keys)
+
+    def _look(self, call: Callable[[tk.Cache], T], request: Request | None = None) -> T | None:
+        return self._layer.attempt(self._namespace, lambda it: call((request or self._request).within(it)))
 
     def _ways_to(self, position: int, keys: list[bytes], may_be_state: bool) -> Iterator[Sequence[bytes]]:
         """A session's state is found only at its position. What was put is found by its own keys."""

@@ -25,6 +25,23 @@ _FAILURES = (tk.Error, ValueError)
 logger = logging.getLogger("tensorkeel")
 
 
+class Request:
+    """Something for which all ranks make the same lookups, under a ``name`` that the engine uses only once.
+
+    They get one version of each block in it. When the first rank drops it, the others wait for it no longer.
+    """
+
+    def __init__(self, name: object) -> None:
+        self._name = name
+        self._caches: dict[str, tk.Cache] = {}
+
+    def within(self, cache: tk.Cache) -> tk.Cache:
+        """The form of ``cache`` for this request."""
+        if (namespace := cache.namespace) not in self._caches:
+            self._caches[namespace] = cache.for_request(f"{namespace} {self._name}")
+        return self._caches[namespace]
+
+
 class Layer:
     """A connection that turns failures into misses.
 
@@ -42,6 +59,7 @@ class Layer:
         rank: int = 0,
         ranks: int = 1,
         engine: str = "",
+        replica: bool = False,
     ) -> None:
         self.timeout = timeout
         """What to pass to each call, and so the longest that the layer may hold up a request."""
@@ -53,10 +71,11 @@ class Layer:
         """How many calls the node has refused, or answered only in part, to save time."""
         self.has_other_ranks = ranks > 1
         """Whether each write waits for the same write of other workers."""
+        self.is_replica = replica
+        """Whether an earlier worker has the same KV heads, and so the same rank. That one writes."""
         # An adapter's namespace names the number of ranks, and routers must see keys as they are.
         self._part: dict[str, Any] = {"rank": rank, "ranks": ranks, "engine": engine, "any_ranks": True}
-        # Workers with the same KV heads have one rank, and the adapters draw their names at random.
-        self._part["replicated"] = True
+        self._part["replica"] = replica
         self._socket, self._fetch_limit, self._lightly = socket, fetch_limit, lightly
         self._client: tk.Client | None = None
         self._closed = threading.Event()

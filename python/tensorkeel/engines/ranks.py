@@ -1,12 +1,12 @@
 """Which of an engine's workers share their records."""
 
-import secrets
 import socket
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import tensorkeel as tk
 from tensorkeel.engines import identity
 
 T = TypeVar("T")
@@ -65,7 +65,7 @@ def member(namespace: str) -> Member:
     return Member(
         socket.gethostname() + Path("/proc/sys/kernel/random/boot_id").read_text(),
         namespace,
-        secrets.token_hex(),
+        tk.draw_engine_name(),
     )
 
 

@@ -33,6 +33,7 @@ from tensorkeel.engines import (
     identity,
     ranks,
     sglang_plugin,
+    sglang_requests,
     sglang_tenants,
     sglang_updates,
     sglang_variations,
@@ -230,7 +231,9 @@ class TensorkeelStorage(HiCacheStorage):
 
     def _attempt(self, call: Callable[[tk.Cache], T]) -> T | None:
         namespace = sglang_tenants.own(self._namespace_in_use())
-        return None if namespace is None else self._layer.attempt(namespace, call)
+        if namespace is None:
+            return None
+        return self._layer.attempt(namespace, lambda cache: call(sglang_requests.within(cache)))
 
     def _put(self, call: Callable[[tk.Cache], T]) -> T | None:
         namespace = sglang_tenants.own(self._namespace_in_use())

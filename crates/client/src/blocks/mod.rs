@@ -103,6 +103,26 @@ impl Blocks {
         self.derived(View { spans, missed, arriving, shed: view.shed && missed > 0, stale, ..*view })
     }
 
+    /// The same, but all from position `len` on are missed.
+    pub(crate) fn missing_from(self, len: u32) -> Self {
+        if len >= self.len() {
+            return self;
+        }
+        let (view, spans) = (&self.0.view, self.spans(0..len));
+        let missed = self.len() - len + view.missed + view.arriving;
+        self.derived(View { spans, missed, arriving: 0, shed: false, ..*view })
+    }
+
+    /// What the node needs to pin these blocks for another rank.
+    pub(crate) fn view_and_pins(&self) -> (View, Vec<PinId>) {
+        let (mut pins, mut open) = (Vec::new(), vec![self]);
+        while let Some(Self(pinned)) = open.pop() {
+            open.extend(pinned.sources.iter().filter(|it| Arc::ptr_eq(it.pin().0, self.pin().0)));
+            pins.extend(pinned.sources.is_empty().then_some(pinned.view.pin));
+        }
+        (self.0.view.clone(), pins)
+    }
+
     /// The same, with all the rest of `wanted` blocks missed unless more are arriving. The node counts only the keys that fit in a call.
     pub(crate) fn out_of(self, wanted: u32) -> Self {
         let missed = wanted.saturating_sub(self.len());
@@ -119,9 +139,8 @@ impl Blocks {
 
     /// No blocks and no pin, with these missed.
     pub(crate) fn none(&self, missed: u32) -> Self {
-        // No pin has this id, so its release does nothing.
         let view = View {
-            pin: PinId(0),
+            pin: PinId::NONE,
             spans: Vec::new(),
             bytes: 0,
             missed,
@@ -305,10 +324,6 @@ impl Drop for Pinned {
     fn drop(&mut self) {
         if self.sources.is_empty() {
             self.connection.wire.release(&self.view);
-            // Until the node knows, it keeps the other ranks to these versions.
-            if self.part != Part::WHOLE && !self.view.spans.is_empty() {
-                self.connection.wire.send_now();
-            }
         }
     }
 }

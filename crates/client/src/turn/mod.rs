@@ -13,7 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    Attachment, Destination, InTurn, JointRequest, MAX_CALL_BLOCKS, Part, Query, Request, Response, Search,
+    Attachment, Destination, JointRequest, MAX_CALL_BLOCKS, Part, Provenance, Query, Request, Response,
+    SessionRequest,
 };
 use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Version};
 use tokio::time::{sleep, timeout_at};
@@ -21,9 +22,10 @@ use tokio::time::{sleep, timeout_at};
 pub use self::stream::TurnStream;
 use crate::connection::Effect;
 use crate::keys::fitting;
+use crate::lookup::{Lookup, Question};
 use crate::payload::Unsent;
 use crate::session::{Committed, Position};
-use crate::{Blocks, Cache, Session};
+use crate::{Blocks, Cache, Client, Session};
 
 /// How often the node is asked about a shard that keeps a call waiting.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -177,6 +179,10 @@ impl Turn {
         }
     }
 
+    fn with_client(&self, client: Client) -> Self {
+        Self { cache: self.cache.with_client(client), id: self.id.clone(), state: self.state.clone() }
+    }
+
     /// See [`Client::for_one_call`](crate::Client::for_one_call).
     fn for_one_call(&self) -> Self {
         Self { cache: self.cache.for_one_call(), id: self.id.clone(), state: self.state.clone() }
@@ -224,6 +230,28 @@ impl Turn {
     ///
     /// To get the rest, call it again with the same prompt.
     pub async fn resolve_early(&self, prompt: &(impl Prompt + ?Sized), at_least: u32) -> Result<Blocks> {
+        let client = &self.cache.client;
+        let is_exact = prompt.versions().is_some() && client.request.is_none();
+        let client = if is_exact { &client.apart() } else { client };
+        let blocks = match Lookup::begin(client, &self.id.namespace, Question::of(prompt), false)? {
+            None => self.with_client(client.clone()).find(prompt, at_least).await?,
+            Some(mut lookup) => {
+                let first = self.with_client(client.for_the_others());
+                let find = async { Ok(Some((first.find(prompt, at_least).await?, first.provenance()))) };
+                let found = Box::pin(lookup.next(Some(prompt), find)).await?;
+                let (blocks, provenance) = found.expect("a lookup has a first batch");
+                if !lookup.leads() {
+                    self.note_taken(0, &blocks, provenance);
+                }
+                blocks
+            }
+        };
+        self.note_end(prompt, blocks.len());
+        Ok(blocks)
+    }
+
+    /// Looks for the blocks of [`Self::resolve_early`] itself.
+    async fn find(&self, prompt: &(impl Prompt + ?Sized), at_least: u32) -> Result<Blocks> {
         let call = self.for_one_call();
         let listed = match call.session() {
             Some(session) => session.resolve_early(prompt.blocks(), at_least).await,
@@ -238,11 +266,34 @@ impl Turn {
             }
             listed => call.continue_by_keys(listed?, prompt).await?,
         };
-        let last = blocks.len().checked_sub(1).and_then(|last| prompt.keys_from(last).next());
         let mut state = self.state.lock();
         state.by_keys = by_keys.filter(|_| state.session.is_some());
-        state.end = last.map(|key| (blocks.len(), key));
         Ok(blocks)
+    }
+
+    fn provenance(&self) -> Provenance {
+        let state = self.state.lock();
+        Provenance {
+            by_keys: state.by_keys.as_ref().map(|(from, _)| *from),
+            has_diverged: state.has_diverged,
+        }
+    }
+
+    /// Leaves the turn as that of the first rank is, which has found this `batch` from position `at` on.
+    fn note_taken(&self, at: u32, batch: &Blocks, provenance: Provenance) {
+        let mut state = self.state.lock();
+        let mut found = state.by_keys.take().filter(|_| at > 0).map_or_else(Vec::new, |(_, found)| found);
+        state.has_diverged = provenance.has_diverged;
+        state.by_keys = provenance.by_keys.filter(|_| state.session.is_some()).map(|from| {
+            found.push(batch.after(from.saturating_sub(at)));
+            (from, found)
+        });
+    }
+
+    /// The caller has been given the first `len` blocks of `prompt`.
+    fn note_end(&self, prompt: &(impl Prompt + ?Sized), len: u32) {
+        let last = len.checked_sub(1).and_then(|last| prompt.keys_from(last).next());
+        self.state.lock().end = last.map(|key| (len, key));
     }
 
     /// Stores blocks from position `at` on, and returns the version that each key then has.
@@ -349,28 +400,15 @@ impl Turn {
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, 0);
         let (query, limit) = (self.cache.keyless_query(&keys, versions)?, self.cache.client.fetch_limit);
-        let query =
-            Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), turn: self.place(0), ..query };
-        let request = JointRequest::Search(Search::Stale(self.id.name.clone(), query, limit));
+        let query = Query { keys: self.cache.client.part.stored_keys(&keys)?.into(), ..query };
+        let request = Request::Session(SessionRequest::ResolveStale(self.id.name.clone(), query, limit));
         Ok(self.cache.client.view(&self.id.namespace, request).await?.out_of(prompt.blocks()))
     }
 
     async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32, known: u32) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, from);
-        let found = self
-            .cache
-            .resolve_list(keys, versions, known, self.place(from))
-            .await?
-            .out_of(prompt.blocks() - from);
+        let found = self.cache.resolve_list(keys, versions, known).await?.out_of(prompt.blocks() - from);
         Ok(self.refusal(&found, prompt.blocks() - from).unwrap_or(found))
-    }
-
-    /// What a search from this position on says, so that the node holds it to what the other ranks' handles give.
-    fn place(&self, from: u32) -> Option<Box<InTurn>> {
-        (self.cache.client.part != Part::WHOLE).then(|| {
-            let epoch = self.state.lock().session.as_ref().map(|session| session.handle().epoch);
-            Box::new(InTurn { session: self.id.name.clone(), epoch, from })
-        })
     }
 
     /// A miss of all `wanted` blocks, if the turn must not use those that were `found` by their keys.

@@ -48,8 +48,7 @@ impl Turn {
         from: u32,
     ) -> Option<Blocks> {
         let has_lost = listed.missed() > 0 && listed.arriving() == 0 && !listed.shed();
-        // One rank's fetch would fill the session for the next, and they would then append from different places.
-        let session = (has_lost && self.cache.client.part.ranks() == 1).then(|| self.session())??;
+        let session = has_lost.then(|| self.session())??;
         let found = Box::pin(self.resolve_in_others(prompt, from)).await?;
         let count = Box::pin(session.agreeing(from, &found)).await.ok().filter(|count| *count > 0)?;
         Some(found.cut(count, found.missed() + found.len() - count, 0, false))

@@ -5,11 +5,19 @@ use tokio::time::Instant;
 
 use super::{State, Turn};
 use crate::keys::fitting;
+use crate::lookup::{Lookup, Question};
 use crate::{Blocks, Stream};
 
 /// The blocks of [`Turn::resolve`], as a [`Stream`] gives them. The timeout bounds its waits together.
 #[derive(Debug)]
 pub struct TurnStream {
+    own: OwnStream,
+    /// Among several ranks, only the first reads `own`.
+    shared: Result<Option<Box<Lookup>>>,
+}
+
+#[derive(Debug)]
+struct OwnStream {
     /// Its timeout is what the stream has left.
     turn: Turn,
     keys: KeyList,
@@ -34,11 +42,17 @@ impl Turn {
     /// The blocks of [`Self::resolve`], each as soon as it is local. An append may follow any batch.
     pub fn stream(&self, keys: impl Into<KeyList>) -> TurnStream {
         let keys: KeyList = keys.into();
-        let source = self
+        let shared = Lookup::begin(&self.cache.client, &self.id.namespace, Question::of(&keys), true);
+        let turn = match shared {
+            Ok(None) => self.clone(),
+            _ => self.with_client(self.cache.client.for_the_others()),
+        };
+        let source = turn
             .session()
             .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));
-        *self.state.lock() = State { session: self.session(), unsaved: self.unsaved(), ..State::default() };
-        TurnStream { turn: self.clone(), keys, given: 0, source }
+        let mut state = self.state.lock();
+        *state = State { session: state.session.take(), unsaved: state.unsaved, ..State::default() };
+        TurnStream { own: OwnStream { turn, keys, given: 0, source }, shared }
     }
 
     /// How many blocks a stream of `keys` can be expected to give in all. It moves no payload and pins nothing.
@@ -62,6 +76,23 @@ impl Turn {
 impl TurnStream {
     /// As [`Stream::next`], except that the last of the session's batches can be empty too.
     pub async fn next(&mut self) -> Result<Option<Blocks>> {
+        let (own, shared) = (&mut self.own, self.shared.as_mut().map_err(|error| error.clone())?);
+        let Some(lookup) = shared else { return own.next().await };
+        let (at, keys) = (lookup.given(), own.keys.slice(lookup.given() as usize..own.keys.len()));
+        let find = async { Ok(own.next().await?.map(|batch| (batch, own.turn.provenance()))) };
+        let Some((batch, provenance)) = Box::pin(lookup.next(Some(&keys), find)).await? else {
+            return Ok(None);
+        };
+        if !lookup.leads() {
+            own.turn.note_taken(at, &batch, provenance);
+        }
+        own.turn.note_end(&own.keys, lookup.given());
+        Ok(Some(batch))
+    }
+}
+
+impl OwnStream {
+    async fn next(&mut self) -> Result<Option<Blocks>> {
         let (began, left) = (Instant::now(), self.turn.cache.client.timeout());
         let batch = match std::mem::replace(&mut self.source, Source::Ended) {
             Source::Session(mut stream) => {
@@ -128,8 +159,7 @@ impl TurnStream {
         };
         self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
         self.given += batch.len();
-        let last = self.given.checked_sub(1).and_then(|last| self.keys.keys_from(last as usize).next());
-        self.turn.state.lock().end = last.map(|key| (self.given, key));
+        self.turn.note_end(&self.keys, self.given);
         Ok(Some(batch))
     }
 
@@ -145,7 +175,7 @@ impl TurnStream {
 
     fn stream_from(&self, position: u32) -> Result<Stream> {
         let keys = fitting(self.keys.slice(position as usize..self.keys.len()));
-        self.turn.cache.stream_list(keys, None, self.turn.place(position))
+        self.turn.cache.stream(keys, None)
     }
 
     fn next_keys(&self) -> KeyList {

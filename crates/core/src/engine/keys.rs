@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{FetchLimit, NewBlocks, Part, PinId, Search};
-use crate::{Digest, Key, KeyList, Name, Namespace, SessionId, Stamp, Version};
+use crate::{Digest, Key, KeyList, Namespace, SessionId, Version};
 
 /// What an engine that knows no sessions can ask.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,23 +51,10 @@ pub struct Query {
     pub namespace: Namespace,
     /// Their keys.
     pub keys: Arc<Vec<Key>>,
-    /// One for each key, if no other will do. A resolve takes any version of the keys beyond them.
+    /// One for each key, if no other will do.
     pub versions: Option<Vec<Version>>,
     /// How many of the first keys the caller has already. A count does not look for those, and any version of them will do.
     pub known: u32,
-    /// Only one of several ranks gives it.
-    pub turn: Option<Box<InTurn>>,
-}
-
-/// The turn whose context a search goes on with.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InTurn {
-    /// Its session, in the search's namespace.
-    pub session: Name,
-    /// That of its handle, unless it has fallen back.
-    pub epoch: Option<Stamp>,
-    /// The position of the search's first key.
-    pub from: u32,
 }
 
 /// A search whose first keys are left out, because the node is likely to have them from an earlier one.
@@ -75,6 +62,8 @@ pub struct InTurn {
 pub struct LongSearch {
     /// The rank that asks.
     pub part: Part,
+    /// See [`Search::by`].
+    pub is_alone: bool,
     /// Its query has no keys.
     pub search: Search,
     /// The [digests](KeyList::run_digests) of the runs that are left out.

@@ -9,6 +9,7 @@ mod costs;
 mod fetch_limit;
 mod inspect;
 mod keys;
+mod lookup;
 mod models;
 mod operator;
 mod part;
@@ -30,15 +31,15 @@ pub use clock::{clock_offset_us, offset_from_node_us, own_clock_us};
 pub use costs::{TurnCost, TurnCosts};
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
-pub use keys::{Attachment, InTurn, KeyRequest, LongSearch, Put, Query};
+pub use keys::{Attachment, KeyRequest, LongSearch, Put, Query};
+pub use lookup::{Found, Provenance, Step};
 pub use models::ModelsRequest;
 pub use operator::{
     Erasure, NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, TenantInfo,
     Unlisted,
 };
 pub use part::{
-    Destination, EngineId, JointRequest, JointWrite, Listing, MAX_LAG, MAX_RANKS, Opening, Part, RankGroup,
-    Search,
+    Destination, EngineId, JointRequest, JointWrite, MAX_LAG, MAX_RANKS, Opening, Part, RankGroup, Search,
 };
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;
@@ -208,6 +209,14 @@ impl Request {
         matches!(self, Self::Weights(WeightsRequest::OpenUpcoming(_)))
     }
 
+    /// Whether the node answers it. It does not answer `Release`, `Discard` and `Cancel` either.
+    pub fn is_answered(&self) -> bool {
+        !matches!(
+            self,
+            Self::Joint(_, JointRequest::Enlist(_) | JointRequest::Share(..) | JointRequest::End(_))
+        )
+    }
+
     /// The reservation that this request uses up. Every request that carries [`NewBlocks`] belongs here.
     pub fn draft(&self) -> Option<DraftId> {
         match self {
@@ -295,6 +304,8 @@ pub enum Response {
     Costs(Box<TurnCosts>),
     /// What an append could do without.
     Overlap(Overlap),
+    /// What the first rank has found, pinned for the caller.
+    Taken(View, Provenance),
 }
 
 /// New blocks on their way from an engine.
@@ -381,3 +392,8 @@ pub struct DraftId(pub u64);
 /// Names a pin within one connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PinId(pub u64);
+
+impl PinId {
+    /// That of a view without blocks which needs no release.
+    pub const NONE: Self = Self(0);
+}

@@ -3,7 +3,6 @@
 //! A block is the parts of all ranks, end to end in their order. The ranks each make the same call with their own
 //! parts, and the node makes one ordinary request of them. A rank takes its part out of each block of an ordinary view.
 
-use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,27 +10,25 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Append, Certainty, FetchLimit, Fork, Handle, InTurn, KeyRequest, NewBlocks, Outline, PinId, Put, Query,
-    Request, SessionRequest,
+    Append, FetchLimit, Fork, Found, KeyRequest, NewBlocks, Outline, Put, Query, Request, SessionRequest,
+    Step,
 };
 use crate::{
-    BlockInfo, Error, Key, KeyId, KeyList, MAX_KEY_BYTES, Name, Namespace, Result, SessionId, Slot, Version,
+    BlockInfo, Digest, Error, Key, KeyId, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId, Slot,
 };
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
-/// How long what one rank was told is kept at least for those that have yet to ask.
+/// How long what one rank was told is kept for those that have yet to ask.
 pub const MAX_LAG: Duration = Duration::from_secs(15);
 
 /// One rank's share of every block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(u32, u32, EngineId, Option<NonZeroU32>, bool)")]
+#[serde(try_from = "(u32, u32, EngineId, bool)")]
 pub struct Part {
     rank: u32,
     ranks: u32,
     engine: EngineId,
-    /// Stands for the process that has this rank of a named engine, unless several may have it.
-    process: Option<NonZeroU32>,
     /// Its keys are stored with the number of ranks, so that no reader cuts the blocks elsewhere than their writer has.
     tags_keys: bool,
 }
@@ -39,13 +36,13 @@ pub struct Part {
 /// What all ranks of one engine have in common, and no others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EngineId {
-    /// The hash of the name that they have given.
+    /// The number in the name that was drawn for them.
     Named(u64),
     /// Without a name, nothing shows that ranks belong together but that they are in this one process.
     Process(u64),
 }
 
-/// The ranks whose calls meet: their number, and the hash of their engine's name, or 0.
+/// The ranks whose calls meet: how many they are, and the number in their engine's name, or 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RankGroup(u32, u64);
 
@@ -56,39 +53,23 @@ pub enum JointRequest {
     Open(Opening),
     /// Is answered once every rank has asked the same, and alike for all.
     Write(JointWrite),
-    /// Is answered alike for the ranks that ask it at about the same moment.
-    Search(Search),
-    /// Says only that the caller is this rank, so that the node knows of it before anybody writes.
+    /// As [`KeyRequest::PrefixLen`], and made once for the ranks that ask it at about the same moment.
+    Count(Query),
+    /// Says that the caller is this rank of an unnamed engine, so that the node knows of it before anybody writes.
     Enlist(Namespace),
-    /// As [`KeyRequest::Next`].
-    Next(Namespace, PinId),
     /// Asks whether the ranks give up the call under way that waits for this slot. Answered as [`SessionRequest::IsDown`] is.
     GivesUp(Destination, Slot),
-    /// As [`SessionRequest::Read`].
-    Read(SessionId, Option<FetchLimit>),
-    /// Answers a view of a handle.
-    List(Listing),
-    /// As [`SessionRequest::Next`].
-    NextListed(SessionId, PinId),
-    /// Says that the cache which has sent an `Enlist` is gone.
-    Resign(Namespace),
-}
-
-/// As [`SessionRequest::Resolve`], or as [`SessionRequest::Stream`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing {
-    /// The session.
-    pub session: SessionId,
-    /// Which of its epochs.
-    pub handle: Handle,
-    /// How far its length can be trusted.
-    pub certainty: Certainty,
-    /// Blocks beyond this many are of no interest.
-    pub limit: u32,
-    /// How many blocks to wait for, unless it is a stream.
-    pub at_least: Option<u32>,
-    /// What waiting for them is worth.
-    pub fetch_limit: Option<FetchLimit>,
+    /// The first rank's answer to a step, for the others to take.
+    Share(Step, Result<Box<Found>>),
+    /// Says that the first rank will share no further step of the request with this digest.
+    End(Digest),
+    /// Answered by [`Response::Taken`](super::Response::Taken), once the first rank has shared this step.
+    Take {
+        /// What is asked.
+        step: Step,
+        /// Another process has this rank too, and takes the same step.
+        is_replica: bool,
+    },
 }
 
 /// The requests that look for blocks by their keys.
@@ -100,8 +81,6 @@ pub enum Search {
     Stream(Query, Option<FetchLimit>),
     /// As [`KeyRequest::PrefixLen`].
     PrefixLen(Query),
-    /// As [`SessionRequest::ResolveStale`].
-    Stale(Name, Query, Option<FetchLimit>),
 }
 
 /// A call that gives a handle.
@@ -139,8 +118,7 @@ pub enum Destination {
 
 impl Part {
     /// That of an engine with one rank.
-    pub const WHOLE: Self =
-        Self { rank: 0, ranks: 1, engine: EngineId::Process(0), process: None, tags_keys: false };
+    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: EngineId::Process(0), tags_keys: false };
 
     /// Checks that there is such a rank.
     pub fn new(rank: u32, ranks: u32) -> Result<Self> {
@@ -157,17 +135,6 @@ impl Part {
     #[must_use]
     pub fn of_engine(self, engine: EngineId) -> Self {
         if self == Self::WHOLE { self } else { Self { engine, ..self } }
-    }
-
-    /// The same in this `process`, or in any number of them.
-    #[must_use]
-    pub fn in_process(self, process: Option<NonZeroU32>) -> Self {
-        if self.is_named() { Self { process, ..self } } else { self }
-    }
-
-    /// The process that claims to be the only one with this rank of its engine.
-    pub fn process(self) -> Option<NonZeroU32> {
-        self.process
     }
 
     /// Whose rank it is.
@@ -266,13 +233,11 @@ impl Part {
     }
 }
 
-impl TryFrom<(u32, u32, EngineId, Option<NonZeroU32>, bool)> for Part {
+impl TryFrom<(u32, u32, EngineId, bool)> for Part {
     type Error = Error;
 
-    fn try_from(
-        (rank, ranks, engine, process, tags_keys): (u32, u32, EngineId, Option<NonZeroU32>, bool),
-    ) -> Result<Self> {
-        Ok(Self { engine, process, tags_keys, ..Self::new(rank, ranks)? })
+    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, EngineId, bool)) -> Result<Self> {
+        Ok(Self { engine, tags_keys, ..Self::new(rank, ranks)? })
     }
 }
 
@@ -297,17 +262,6 @@ impl From<Opening> for Request {
     }
 }
 
-impl From<Listing> for Request {
-    fn from(Listing { session, handle, certainty, limit, at_least, fetch_limit }: Listing) -> Self {
-        Self::Session(match at_least {
-            Some(at_least) => {
-                SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit }
-            }
-            None => SessionRequest::Stream { session, handle, certainty, limit, fetch_limit },
-        })
-    }
-}
-
 impl From<JointWrite> for Request {
     fn from(write: JointWrite) -> Self {
         match write {
@@ -324,70 +278,32 @@ impl From<JointWrite> for Request {
 impl Search {
     /// What it looks for.
     pub fn query(&self) -> &Query {
-        let (Self::Resolve(query, _)
-        | Self::Stream(query, _)
-        | Self::PrefixLen(query)
-        | Self::Stale(_, query, _)) = self;
+        let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = self;
         query
     }
 
-    /// The same search for `keys`.
-    #[must_use]
-    pub fn of(mut self, keys: Arc<Vec<Key>>) -> Self {
-        self.query_mut().keys = keys;
-        self
-    }
-
-    /// Makes it a search of no turn.
-    pub fn take_turn(&mut self) -> Option<InTurn> {
-        self.query_mut().turn.take().map(|turn| *turn)
-    }
-
-    fn query_mut(&mut self) -> &mut Query {
-        let (Self::Resolve(query, _)
-        | Self::Stream(query, _)
-        | Self::PrefixLen(query)
-        | Self::Stale(_, query, _)) = self;
-        query
-    }
-
-    /// The same search for these first `versions`, answered in one view.
-    #[must_use]
-    pub fn exactly(self, versions: Vec<Version>) -> Self {
-        let exact = |query| Query { versions: Some(versions), ..query };
+    /// What the rank with `part` sends for `keys`. Unless it `is_alone`, the other ranks make the same counts.
+    pub fn by(mut self, keys: Arc<Vec<Key>>, part: Part, is_alone: bool) -> Request {
+        let (Self::Resolve(query, _) | Self::Stream(query, _) | Self::PrefixLen(query)) = &mut self;
+        query.keys = keys;
         match self {
-            Self::Resolve(query, limit) | Self::Stream(query, limit) => Self::Resolve(exact(query), limit),
-            Self::PrefixLen(query) => Self::PrefixLen(exact(query)),
-            Self::Stale(name, query, limit) => Self::Stale(name, exact(query), limit),
-        }
-    }
-}
-
-impl From<Search> for Request {
-    fn from(search: Search) -> Self {
-        match search {
-            Search::Resolve(query, limit) => Self::Keys(KeyRequest::Resolve(query, limit)),
-            Search::Stream(query, limit) => Self::Keys(KeyRequest::Stream(query, limit)),
-            Search::PrefixLen(query) => Self::Keys(KeyRequest::PrefixLen(query)),
-            Search::Stale(name, query, limit) => {
-                Self::Session(SessionRequest::ResolveStale(name, query, limit))
-            }
+            Self::Resolve(query, limit) => Request::Keys(KeyRequest::Resolve(query, limit)),
+            Self::Stream(query, limit) => Request::Keys(KeyRequest::Stream(query, limit)),
+            Self::PrefixLen(query) if is_alone => Request::Keys(KeyRequest::PrefixLen(query)),
+            Self::PrefixLen(query) => Request::Joint(part, JointRequest::Count(query)),
         }
     }
 }
 
 impl JointRequest {
-    /// That of its blocks.
-    pub fn namespace(&self) -> Namespace {
+    /// That of its blocks, unless it is a step of a request.
+    pub fn namespace(&self) -> Option<Namespace> {
         match self {
-            Self::Open(opening) => opening.session().namespace,
-            Self::Write(write) => write.destination().namespace().clone(),
-            Self::Search(search) => search.query().namespace.clone(),
-            Self::Enlist(namespace) | Self::Resign(namespace) | Self::Next(namespace, _) => namespace.clone(),
-            Self::GivesUp(destination, _) => destination.namespace().clone(),
-            Self::Read(session, _) | Self::List(Listing { session, .. }) | Self::NextListed(session, _) => {
-                session.namespace.clone()
-            }
+            Self::Open(opening) => Some(opening.session().namespace),
+            Self::Write(write) => Some(write.destination().namespace().clone()),
+            Self::Count(Query { namespace, .. }) | Self::Enlist(namespace) => Some(namespace.clone()),
+            Self::GivesUp(destination, _) => Some(destination.namespace().clone()),
+            Self::Share(..) | Self::End(_) | Self::Take { .. } => None,
         }
     }
 
@@ -396,15 +312,6 @@ impl JointRequest {
         match (part, self) {
             (Part::WHOLE, Self::Open(opening)) => opening.into(),
             (Part::WHOLE, Self::Write(write)) => write.into(),
-            (Part::WHOLE, Self::Search(search)) => search.into(),
-            (Part::WHOLE, Self::Read(session, limit)) => {
-                Request::Session(SessionRequest::Read(session, limit))
-            }
-            (Part::WHOLE, Self::List(listing)) => listing.into(),
-            (Part::WHOLE, Self::NextListed(session, pin)) => {
-                Request::Session(SessionRequest::Next(session, pin))
-            }
-            (Part::WHOLE, Self::Next(_, pin)) => Request::Keys(KeyRequest::Next(pin)),
             (Part::WHOLE, Self::GivesUp(_, slot)) => Request::Session(SessionRequest::IsDown(slot)),
             (_, request) => Request::Joint(part, request),
         }

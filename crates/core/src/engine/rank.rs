@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{JointRequest, KeyRequest, Listing, Request, SessionRequest};
+use super::{KeyRequest, Request, SessionRequest};
 use crate::{Digest, Key, Name};
 
 /// The place of a conversation in overload. The lowest is served first.
@@ -54,10 +54,7 @@ impl Request {
         match self {
             Self::Session(
                 SessionRequest::Resolve { session, .. } | SessionRequest::Stream { session, .. },
-            )
-            | Self::Joint(_, JointRequest::List(Listing { session, .. })) => {
-                Some(Rank::of_session(&session.name))
-            }
+            ) => Some(Rank::of_session(&session.name)),
             Self::Keys(
                 KeyRequest::Resolve(query, _) | KeyRequest::Stream(query, _) | KeyRequest::PrefixLen(query),
             ) => Some(Rank::of_keys(&query.keys)),

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 use tensorkeel_core::engine::{
-    Answer, Call, JointRequest, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response,
-    SessionRequest, clock_offset_us, own_clock_us,
+    Answer, Call, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response, SessionRequest,
+    clock_offset_us, own_clock_us,
 };
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Result};
@@ -122,7 +122,7 @@ impl<S: Service> Connection<S> {
             Request::Cancel(call) => {
                 self.cancellable.borrow().get(&call).into_iter().for_each(AbortHandle::abort)
             }
-            request if self.in_flight_bytes.get() + weight > MAX_IN_FLIGHT_BYTES => {
+            request if request.is_answered() && self.in_flight_bytes.get() + weight > MAX_IN_FLIGHT_BYTES => {
                 request.draft().into_iter().for_each(|draft| self.engine.discard(draft));
                 let error = Error::Unavailable("this engine has too many calls under way".into());
                 self.outbox.push(&Answer { id, result: Err(error) });
@@ -134,7 +134,7 @@ impl<S: Service> Connection<S> {
                 self.in_flight_bytes.update(|bytes| bytes + weight);
                 let this = self.clone();
                 let call = async move {
-                    let draft = request.draft();
+                    let (draft, is_answered) = (request.draft(), request.is_answered());
                     let result = match request.is_cancellable() {
                         true => Box::pin(this.call_unless_cancelled(id, request, deadline_us)).await,
                         false => this.call(request, deadline_us).await,
@@ -142,7 +142,9 @@ impl<S: Service> Connection<S> {
                     // A call uses up its draft whatever its outcome, even if nobody looked at it.
                     draft.into_iter().for_each(|draft| this.engine.discard(draft));
                     this.in_flight_bytes.update(|bytes| bytes - weight);
-                    this.outbox.push(&Answer { id, result });
+                    if is_answered {
+                        this.outbox.push(&Answer { id, result });
+                    }
                 };
                 let mut call = Box::pin(waits::scope(request_id, call));
                 // A call that has nothing to wait for, as most resolves, needs no task.
@@ -170,8 +172,7 @@ impl<S: Service> Connection<S> {
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => {
                 let _place = match &request {
-                    Request::Session(SessionRequest::Read(session, _))
-                    | Request::Joint(_, JointRequest::Read(session, _)) => {
+                    Request::Session(SessionRequest::Read(session, _)) => {
                         Some(self.reads.take(session, deadline).await?)
                     }
                     _ => None,

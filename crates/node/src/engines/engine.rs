@@ -12,7 +12,7 @@ use tensorkeel_core::engine::{
     View,
 };
 use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version};
-use tensorkeel_memory::{Chunk, Draft};
+use tensorkeel_memory::{Chunk, Draft, WeakChunk};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
@@ -64,28 +64,17 @@ pub(super) struct Grants {
 /// See [`Engine::share_fate`].
 pub(crate) struct SharedFate<'a>(&'a Engine, u64);
 
-/// An engine for which another may copy a view.
-pub(crate) struct Viewer(Rc<Permit>);
-
-/// A view on its way to another engine, with the rest of its stream.
-pub(crate) struct ViewCopy {
-    view: View,
-    chunks: Rc<Vec<Chunk>>,
-    guard: Rc<dyn Any>,
-    backlog: Option<Rc<Backlog>>,
-}
-
-/// A complete view, which can be copied for as long as any engine has it pinned.
+/// A view that keeps nothing, and that any engine can pin as far as its chunks are still in memory.
 pub(crate) struct WeakView {
     view: View,
-    chunks: Weak<Vec<Chunk>>,
-    guard: Weak<dyn Any>,
+    /// One for each span.
+    chunks: Vec<WeakChunk>,
+    guards: Vec<Weak<dyn Any>>,
 }
 
 struct Pin {
-    chunks: Rc<Vec<Chunk>>,
+    chunks: Vec<Chunk>,
     guard: Rc<dyn Any>,
-    tied: Vec<Rc<dyn Any>>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
     /// What follows, if this is the last view so far of a stream.
@@ -136,7 +125,7 @@ impl Engine {
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
     pub fn pin(&self, guard: impl Any, bytes: u64) -> Result<PinId> {
-        self.pin_chunks(Rc::default(), guard, bytes)
+        self.pin_chunks(Vec::new(), guard, bytes)
     }
 
     /// The guard that was given to [`Self::pin`].
@@ -145,7 +134,7 @@ impl Engine {
         guard.ok_or_else(|| Error::Invalid(format!("pin {} is not for this call", id.0)))
     }
 
-    fn pin_chunks(&self, chunks: Rc<Vec<Chunk>>, guard: impl Any, bytes: u64) -> Result<PinId> {
+    fn pin_chunks(&self, chunks: Vec<Chunk>, guard: impl Any, bytes: u64) -> Result<PinId> {
         if self.grants.borrow().pins.len() >= MAX_PINS {
             return Err(Error::Full(format!("this engine holds {MAX_PINS} views: release some")));
         }
@@ -153,14 +142,7 @@ impl Engine {
         self.pins.update(|pins| pins + 1);
         self.grants.borrow_mut().pins.insert(
             id,
-            Pin {
-                chunks,
-                guard: Rc::new(guard),
-                tied: Vec::new(),
-                _charge,
-                count: self.pins.clone(),
-                backlog: None,
-            },
+            Pin { chunks, guard: Rc::new(guard), _charge, count: self.pins.clone(), backlog: None },
         );
         Ok(id)
     }
@@ -177,7 +159,7 @@ impl Engine {
             .unzip();
         let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
         Ok(View {
-            pin: self.pin_chunks(Rc::new(chunks), guard, bytes)?,
+            pin: self.pin_chunks(chunks, guard, bytes)?,
             spans,
             bytes,
             missed: 0,
@@ -212,52 +194,34 @@ impl Engine {
         blocks
     }
 
-    /// The version of each block of a `view` that has been pinned since this task last waited.
-    pub(crate) fn versions_in(&self, view: &View) -> Vec<Version> {
-        self.map_blocks(view, |_, version| version)
-    }
-
-    /// The same with what `each` makes of a block's key and version.
-    pub(crate) fn map_blocks<T>(&self, view: &View, each: impl Fn(&[u8], Version) -> T) -> Vec<T> {
-        let grants = self.grants.borrow();
-        let blocks = grants.pins[&view.pin].chunks.iter().zip(&view.spans).flat_map(|(chunk, span)| {
-            let blocks = (span.first..span.first + span.blocks).zip(chunk.keys_from(span.first as usize));
-            blocks.map(|(block, key)| each(key, chunk.version(block as usize)))
+    /// Follows a `view` whose spans lie in these `pins` of this engine.
+    pub(crate) fn weak_view(&self, view: View, pins: &[PinId]) -> Result<WeakView> {
+        let (grants, unpinned) =
+            (self.grants.borrow(), || Error::Unavailable("rank 0 has lost its view".into()));
+        let pins = Vec::from_iter(pins.iter().filter_map(|pin| grants.pins.get(pin)));
+        let pinned = pins.iter().flat_map(|pin| &pin.chunks).map(|chunk| (chunk.span(0, 0).manifest, chunk));
+        let pinned = HashMap::from_iter(pinned);
+        let chunks = view.spans.iter().map(|span| {
+            let chunk = pinned.get(&span.manifest)?;
+            (span.first as usize + span.blocks as usize <= chunk.len()).then(|| chunk.downgrade())
         });
-        blocks.collect()
+        let chunks = chunks.collect::<Option<_>>().ok_or_else(unpinned)?;
+        Ok(WeakView { view, chunks, guards: pins.iter().map(|pin| Rc::downgrade(&pin.guard)).collect() })
     }
 
-    /// Keeps `value` for as long as a pin that was made since this task last waited. Copies of its view do not.
-    pub(crate) fn tie(&self, pin: PinId, value: impl Any) {
-        self.grants.borrow_mut().pins.get_mut(&pin).expect("it was just pinned").tied.push(Rc::new(value));
-    }
-
-    /// What was given to [`Self::tie`] with this type.
-    pub(crate) fn tied<T: Any>(&self, pin: PinId) -> Option<Rc<T>> {
-        self.grants.borrow().pins.get(&pin)?.tied.iter().find_map(|it| it.clone().downcast().ok())
-    }
-
-    pub(crate) fn viewer(&self) -> Viewer {
-        Viewer(self.permit.clone())
-    }
-
-    /// Copies a `view` that has been pinned since this task last waited.
-    pub(crate) fn copy_view(&self, view: &View, Viewer(permit): Viewer) -> ViewCopy {
-        let Pin { chunks, guard, backlog, .. } = &self.grants.borrow().pins[&view.pin];
-        let backlog = backlog.as_ref().map(|backlog| backlog.branch(permit));
-        ViewCopy { view: view.clone(), chunks: chunks.clone(), guard: guard.clone(), backlog }
-    }
-
-    /// Follows a `view` that has been pinned since this task last waited.
-    pub(crate) fn weak_view(&self, view: &View) -> WeakView {
-        let Pin { chunks, guard, .. } = &self.grants.borrow().pins[&view.pin];
-        WeakView { view: view.clone(), chunks: Rc::downgrade(chunks), guard: Rc::downgrade(guard) }
-    }
-
-    pub(crate) fn pin_copy(&self, ViewCopy { view, chunks, guard, backlog }: ViewCopy) -> Result<View> {
-        let pin = self.pin_chunks(chunks, guard, view.bytes)?;
-        self.follow_with(pin, backlog);
-        Ok(View { pin, ..view })
+    /// Pins `weak`, up to the first chunk that has left memory or has been found rotten.
+    pub(crate) fn pin_again(&self, WeakView { view, chunks, guards }: &WeakView) -> Result<View> {
+        let chunks = Vec::from_iter(chunks.iter().map_while(|it| it.upgrade().filter(|it| !it.is_damaged())));
+        let (spans, bytes) =
+            (view.spans[..chunks.len()].to_vec(), chunks.iter().map(|it| u64::from(it.bytes())).sum());
+        let pin = match chunks.is_empty() {
+            true => PinId::NONE,
+            false => self.pin_chunks(chunks, Vec::from_iter(guards.iter().map(Weak::upgrade)), bytes)?,
+        };
+        let gone: u32 = view.spans[spans.len()..].iter().map(|span| span.blocks).sum();
+        let found = View { pin, spans, bytes, ..*view };
+        let missed = gone.saturating_add(view.missed).saturating_add(view.arriving);
+        Ok(if gone == 0 { found } else { View { missed, arriving: 0, shed: false, ..found } })
     }
 
     fn follow_with(&self, pin: PinId, backlog: Option<Rc<Backlog>>) {
@@ -562,10 +526,9 @@ impl Engine {
 }
 
 impl WeakView {
-    /// Unless it has been released, or any of it has been found rotten.
-    pub(crate) fn copy(&self) -> Option<ViewCopy> {
-        let chunks = self.chunks.upgrade().filter(|chunks| !chunks.iter().any(Chunk::is_damaged))?;
-        Some(ViewCopy { view: self.view.clone(), chunks, guard: self.guard.upgrade()?, backlog: None })
+    /// The memory that it has on the heap.
+    pub(crate) fn footprint(&self) -> usize {
+        size_of_val(&self.view.spans[..]) + size_of_val(&self.chunks[..]) + size_of_val(&self.guards[..])
     }
 }
 

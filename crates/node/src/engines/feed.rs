@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 
 use super::account::{Charge, Permit};
 
-/// Where a fetch puts consecutive blocks, for one engine or for its ranks. Once all have lost interest, they are dropped.
-pub(crate) struct Feed(Rc<RefCell<Vec<Weak<Backlog>>>>);
+/// Where a fetch puts consecutive blocks. Once their engine has lost interest, they are dropped.
+pub(crate) struct Feed(Weak<Backlog>);
 
 /// What has arrived and has not been handed over yet. It counts against the engine's quota.
 pub(super) struct Backlog {
@@ -30,7 +30,6 @@ pub(super) struct Backlog {
     end: OnceCell<Result<Missed>>,
     changed: Notify,
     guard: Guard,
-    feed: Feed,
 }
 
 /// What the fetch has left to last as long as any of its views.
@@ -70,7 +69,7 @@ impl Feed {
             match backlog.permit.charge(chunk.bytes().into()) {
                 Ok(charge) => {
                     backlog.awaited.update(|awaited| awaited.saturating_sub(blocks.len() as u32));
-                    backlog.parts.borrow_mut().push((chunk.clone(), blocks.clone(), charge));
+                    backlog.parts.borrow_mut().push((chunk.clone(), blocks, charge));
                 }
                 Err(error) => drop(backlog.end.set(Err(error))),
             }
@@ -89,18 +88,17 @@ impl Feed {
 
     /// Nothing follows. Success says how many blocks were missed, and what is to last as long as the views.
     pub(crate) fn end(self, outcome: Result<(Missed, impl Any)>) {
-        let outcome = outcome.map(|(missed, guard)| (missed, Rc::new(guard)));
         self.update(|backlog| {
-            let missed = outcome.clone().map(|(missed, guard)| {
-                backlog.guard.get_or_init(|| guard);
+            let missed = outcome.map(|(missed, guard)| {
+                backlog.guard.get_or_init(|| Rc::new(guard));
                 missed
             });
             backlog.end.get_or_init(|| missed);
         });
     }
 
-    fn update(&self, change: impl Fn(&Backlog)) {
-        for backlog in self.0.borrow().iter().filter_map(Weak::upgrade) {
+    fn update(&self, change: impl FnOnce(&Backlog)) {
+        if let Some(backlog) = self.0.upgrade() {
             change(&backlog);
             backlog.changed.notify_one();
         }
@@ -110,37 +108,12 @@ impl Feed {
 impl Backlog {
     /// Both ends, for about `wanted` blocks.
     pub(super) fn new(permit: Rc<Permit>, wanted: u32, checks: u64) -> (Rc<Self>, Feed) {
-        let feed = Feed(Rc::default());
-        (Self::of(&feed, permit, wanted, checks), feed)
-    }
-
-    /// Another engine's backlog of the same feed. This one must have been emptied just now.
-    pub(super) fn branch(&self, permit: Rc<Permit>) -> Rc<Self> {
-        assert!(self.parts.borrow().is_empty(), "the branch would lack blocks");
-        let branch = Self::of(&self.feed, permit, self.awaited.get(), self.checks);
-        branch.is_stale.set(self.is_stale.get());
-        branch.is_recovered.set(self.is_recovered.get());
-        self.end.get().into_iter().for_each(|end| drop(branch.end.set(end.clone())));
-        branch
-    }
-
-    fn of(Feed(all): &Feed, permit: Rc<Permit>, wanted: u32, checks: u64) -> Rc<Self> {
-        let ((parts, is_stale, is_recovered, end, changed, guard), feed) =
-            (Default::default(), Feed(all.clone()));
-        let this = Rc::new(Self {
-            permit,
-            checks,
-            parts,
-            awaited: Cell::new(wanted),
-            is_stale,
-            is_recovered,
-            end,
-            changed,
-            guard,
-            feed,
-        });
-        all.borrow_mut().push(Rc::downgrade(&this));
-        this
+        let (parts, is_stale, is_recovered, end, changed, guard) = Default::default();
+        let awaited = Cell::new(wanted);
+        let this =
+            Rc::new(Self { permit, checks, parts, awaited, is_stale, is_recovered, end, changed, guard });
+        let feed = Feed(Rc::downgrade(&this));
+        (this, feed)
     }
 
     /// Waits for a block or for the end, and takes all that is here then. A failure comes after the blocks before it.

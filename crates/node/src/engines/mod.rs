@@ -42,7 +42,7 @@ use tokio::time::{Instant, sleep};
 pub use self::access::Access;
 use self::account::{Accounts, Permit};
 pub use self::engine::Engine;
-pub(crate) use self::engine::{ViewCopy, Viewer, WeakView};
+pub(crate) use self::engine::WeakView;
 pub(crate) use self::fate::FateReport;
 pub(crate) use self::feed::{Feed, Missed};
 pub(crate) use self::gate::{Gate, Refusal, Seat};

@@ -2,65 +2,53 @@
 //!
 //! It guarantees that a block is stored only with the parts of all ranks, sent under one handle with the same keys, and
 //! that all of those ranks get the same answer. A call that the other ranks do not join by its deadline writes nothing.
+//! For a lookup the first rank's call is that one request, and the others are given its answer.
 
-mod agreement;
-mod bindings;
-mod contexts;
+mod counts;
 mod fallbacks;
-mod namesakes;
+mod lookups;
 mod opens;
 mod rosters;
-mod rounds;
-mod searches;
 mod writes;
 
 use std::rc::Rc;
 
-use tensorkeel_core::engine::{
-    Destination, InTurn, JointRequest, KeyRequest, MAX_LAG, Part, Request, Response, Search, SessionRequest,
-};
-use tensorkeel_core::{Result, SessionId};
+use tensorkeel_core::Result;
+use tensorkeel_core::engine::{Destination, JointRequest, MAX_LAG, Part, Request, Response};
 use tokio::time::Instant;
 
-use self::agreement::Agreement;
-use self::contexts::{Contexts, Place};
+use self::counts::Counts;
 use self::fallbacks::Fallbacks;
-use self::namesakes::{Namesakes, Sign};
+use self::lookups::Lookups;
 use self::opens::Opens;
 use self::rosters::Rosters;
-use self::searches::Searches;
 use self::writes::Writes;
 use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::sessions::Sessions;
 
 pub(crate) struct Ranks {
-    agreement: Rc<Agreement>,
-    contexts: Contexts,
+    counts: Counts,
     fallbacks: Rc<Fallbacks>,
-    namesakes: Rc<Namesakes>,
+    lookups: Lookups,
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
-    searches: Searches,
     sessions: Rc<Sessions>,
     writes: Writes,
 }
 
 impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>, directory: Rc<Directory>) -> Self {
-        let (agreement, fallbacks) = (Agreement::new(), Fallbacks::new(directory));
         let (opens, rosters) = (Opens::new(sessions.clone()), Rc::<Rosters>::default());
-        let namesakes = Rc::<Namesakes>::default();
+        let fallbacks = Fallbacks::new(directory);
         Self {
-            writes: Writes::new(opens.clone(), rosters.clone(), namesakes.clone(), fallbacks.clone()),
-            contexts: Contexts::new(),
+            writes: Writes::new(opens.clone(), rosters.clone(), fallbacks.clone()),
+            counts: Counts::default(),
             fallbacks,
-            namesakes,
+            lookups: Lookups::default(),
             opens,
             rosters,
-            searches: Searches::new(agreement.clone()),
             sessions,
-            agreement,
         }
     }
 
@@ -72,16 +60,11 @@ impl Ranks {
         deadline: Instant,
         serve: impl AsyncFn(Request, Instant) -> Result<Response>,
     ) -> Result<Response> {
-        let namespace = request.namespace();
-        self.rosters.enlist(&namespace, part, engine.presence())?;
-        let sign = match request {
-            JointRequest::Enlist(_) => Sign::NewCache,
-            JointRequest::Resign(_) => Sign::DroppedCache,
-            _ => Sign::Call,
-        };
-        self.namesakes.note(namespace, part, engine.presence(), sign);
+        if let Some(namespace) = request.namespace() {
+            self.rosters.enlist(&namespace, part, engine.presence())?;
+        }
         match request {
-            JointRequest::Enlist(_) | JointRequest::Resign(_) => Ok(Response::Done),
+            JointRequest::Enlist(_) => Ok(Response::Done),
             JointRequest::Open(opening) => {
                 let session = opening.session();
                 let open = async |request| {
@@ -89,59 +72,25 @@ impl Ranks {
                     let subject = Destination::Session(session.clone());
                     self.fallbacks.watch(subject, session.slot(), part, serve(request, deadline)).await
                 };
-                self.contexts.open(&session, part, self.opens.open(part, opening, deadline, open)).await
+                self.opens.open(part, opening, deadline, open).await
             }
-            JointRequest::Search(mut search) => {
-                let place = take_place(&mut search);
-                let found =
-                    self.searches.search(engine, (part, place.is_some()), search, deadline, serve).await?;
-                Ok(match place {
-                    Some(place) => self.contexts.answer(engine, part, place, found),
-                    None => found,
-                })
+            JointRequest::Count(query) => self.counts.count(part, query, deadline, serve).await,
+            JointRequest::Share(step, outcome) => {
+                self.lookups.share(engine, part, step, outcome.map(|found| *found));
+                Ok(Response::Done)
             }
-            JointRequest::List(listing) => {
-                let (session, epoch) = (listing.session.clone(), Some(listing.handle.epoch));
-                let place = Place { session, epoch, is_by_keys: false, from: 0, known: 0 };
-                Ok(self.contexts.answer(engine, part, place, serve(listing.into(), deadline).await?))
+            JointRequest::End(request) => {
+                self.lookups.end(part, request);
+                Ok(Response::Done)
             }
-            JointRequest::NextListed(session, pin) => {
-                let batch = serve(Request::Session(SessionRequest::Next(session, pin)), deadline);
-                self.contexts.next(engine, pin, batch).await
-            }
-            JointRequest::Next(_, pin) => {
-                let batch = serve(Request::Keys(KeyRequest::Next(pin)), deadline);
-                self.contexts.next(engine, pin, Agreement::next(engine, pin, batch)).await
-            }
-            JointRequest::Read(session, limit) => {
-                let read = Request::Session(SessionRequest::Read(session.clone(), limit));
-                self.agreement.read(engine, part, &session, serve(read, deadline).await)
+            JointRequest::Take { step, is_replica } => {
+                self.lookups.take(engine, (part, is_replica), step, deadline).await
             }
             JointRequest::GivesUp(subject, slot) => {
                 let gives_up = self.fallbacks.gives_up(subject, slot, part);
                 Ok(Response::IsDown(self.sessions.tell_turn(slot, gives_up)))
             }
-            JointRequest::Write(write) => {
-                let store = async |request, deadline| {
-                    self.agreement.note_write(part, &request);
-                    self.contexts.write(part, request, async |request| serve(request, deadline).await).await
-                };
-                self.writes.write(engine, part, write, deadline, store).await
-            }
+            JointRequest::Write(write) => self.writes.write(engine, part, write, deadline, serve).await,
         }
     }
-}
-
-/// Where the answer to `search` belongs, if that is a turn's and leaves the choice of versions to the node.
-fn take_place(search: &mut Search) -> Option<Place> {
-    let InTurn { session, epoch, from } = search.take_turn()?;
-    let query = search.query();
-    let session = SessionId { name: session, namespace: query.namespace.clone() };
-    (query.versions.is_none() && !matches!(search, Search::PrefixLen(_))).then_some(Place {
-        session,
-        epoch,
-        is_by_keys: true,
-        from,
-        known: query.known,
-    })
 }

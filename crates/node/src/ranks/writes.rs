@@ -18,7 +18,6 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::fallbacks::Fallbacks;
-use super::namesakes::Namesakes;
 use super::opens::Opens;
 use super::rosters::Rosters;
 use crate::engines::{Engine, FateReport, Presence, Reservation, Share, SharedDraft};
@@ -27,7 +26,6 @@ use crate::session_lock::{SessionLock, SessionLocks};
 pub(super) struct Writes {
     opens: Rc<Opens>,
     rosters: Rc<Rosters>,
-    namesakes: Rc<Namesakes>,
     fallbacks: Rc<Fallbacks>,
     barriers: RefCell<HashMap<Subject, Barrier<Waiting>>>,
     /// Keeps an append from passing an earlier one that is still being put together.
@@ -75,14 +73,9 @@ enum Outcome {
 }
 
 impl Writes {
-    pub(super) fn new(
-        opens: Rc<Opens>,
-        rosters: Rc<Rosters>,
-        namesakes: Rc<Namesakes>,
-        fallbacks: Rc<Fallbacks>,
-    ) -> Self {
+    pub(super) fn new(opens: Rc<Opens>, rosters: Rc<Rosters>, fallbacks: Rc<Fallbacks>) -> Self {
         let (barriers, order, last_call) = Default::default();
-        Self { opens, rosters, namesakes, fallbacks, barriers, order, last_call }
+        Self { opens, rosters, fallbacks, barriers, order, last_call }
     }
 
     pub(super) async fn write(
@@ -220,13 +213,8 @@ impl Writes {
             check_agreement(&write, &call.write, rank)
         });
         if agreement.is_ok() {
-            agreement = if part.is_named() {
-                let writers = Vec::from_iter(calls.iter().map(|call| call.part));
-                self.namesakes.check(destination.namespace(), &writers).await
-            } else {
-                let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
-                self.rosters.check(destination.namespace(), part, &writers).await
-            };
+            let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
+            agreement = self.rosters.check(destination.namespace(), part, &writers).await;
         }
         agreement.inspect_err(|_| {
             destination.session().into_iter().for_each(|session| self.opens.forget(session, part));

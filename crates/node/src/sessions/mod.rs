@@ -23,7 +23,6 @@ mod records;
 mod recovered;
 mod retention;
 mod rewrites;
-mod shared_views;
 mod sharers;
 mod sources;
 mod spares;
@@ -90,7 +89,6 @@ pub(crate) struct Sessions {
     opens: opening::Opens,
     owed_links: OwedLinks,
     parts: cuts::Parts,
-    shared_views: shared_views::SharedViews,
     farewells: Rc<Farewells>,
     records: Records,
     pub(crate) standings: Rc<Peek<Option<Anchor>, Standing>>,
@@ -141,7 +139,6 @@ impl Sessions {
             opens: Default::default(),
             owed_links,
             parts,
-            shared_views: Default::default(),
             farewells,
             records,
             standings,

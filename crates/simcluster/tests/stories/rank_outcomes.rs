@@ -4,18 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use tensorkeel_client::{Blocks, Cache, Error, Turn, Version};
+use tensorkeel_client::{Blocks, Cache, Error, Turn, Version, draw_engine_name};
 use tensorkeel_simcluster::{LinkFault, Shape, Sim, story};
 use tensorkeel_simkernel::Host;
 use tokio::time::{sleep, timeout};
 
 use crate::ranks::{
-    SIZES, TIMEOUT, all_stored, append, connect_as, contents, engine, expect, keys, open, parts,
+    SIZES, TIMEOUT, all_stored, append, connect_as, contents, engine, expect, keys, open, parts, request,
 };
-
-pub(crate) async fn named(name: &str, host: usize) -> Result<Vec<Cache>> {
-    try_join_all((0..4).map(|rank| connect_as(name, host, rank))).await
-}
 
 fn versions(view: &Blocks) -> Vec<Version> {
     view.iter().map(|block| block.version()).collect()
@@ -37,7 +33,7 @@ fn a_late_rank_gets_the_versions_that_the_first_has_got() {
             all_stored(append(&open(&here, &format!("near-{at}")).await?, at..at + 4, 48).await)?;
             sim.rest(1).await;
             let mut found = Vec::new();
-            for cache in &here {
+            for cache in &request(&here) {
                 let (mut stream, own) = (cache.stream(keys(at..at + 8), None)?, found.push_mut(Vec::new()));
                 while is_streamed && let Some(batch) = stream.next().await? {
                     own.extend(versions(&batch));
@@ -64,7 +60,7 @@ fn a_late_ranks_stream_follows_the_first_through_several_sessions() {
                 .await?;
             sim.rest(1).await;
             let mut found = Vec::new();
-            for cache in &here {
+            for cache in &request(&here) {
                 let (mut stream, own) = (cache.stream(keys(at..at + 11), None)?, found.push_mut(Vec::new()));
                 while let Some(batch) = stream.next().await? {
                     own.extend(versions(&batch));
@@ -76,156 +72,38 @@ fn a_late_ranks_stream_follows_the_first_through_several_sessions() {
     });
 }
 
-#[test]
-fn a_late_rank_misses_once_if_the_first_ranks_version_is_gone() {
-    story(async || {
-        let sim = Sim::start(Shape::in_memory(3)).await;
-        let (writers, readers) = (named("writers", 0).await?, named("readers", 0).await?);
-        all_stored(append(&open(&writers, "old").await?, 0..2, 40).await)?;
-        ensure!(readers[0].resolve(keys(0..2)).await?.len() == 2);
-        writers[0].free("old").await?;
-        all_stored(append(&open(&writers, "new").await?, 0..2, 48).await)?;
-        sim.rest(1).await;
-
-        for cache in &readers[1..] {
-            let view = cache.resolve(keys(0..2)).await?;
-            ensure!((view.len(), view.missed()) == (0, 2), "{view:?}");
-        }
-        for (rank, cache) in readers.iter().enumerate().rev() {
-            ensure!(contents(&cache.resolve(keys(0..2)).await?) == parts(rank, 0..2, 48));
-        }
-        sim.rest(1).await;
-        ensure!(sim.client(0).status().await?.pins == 0);
-        Ok(())
-    });
-}
-
-/// The length of the parts that a rank finds, which tells their versions apart.
-async fn found_by(cache: &Cache) -> Result<Option<usize>> {
-    Ok(cache.resolve(keys(0..8)).await?.get(0).map(|block| block.data().len()))
-}
-
 pub(crate) async fn store(engine: &[Cache], name: &str, blocks: u64, len: usize) -> Result<()> {
     all_stored(append(&open(engine, name).await?, 0..blocks, len).await)
-}
-
-#[test]
-fn an_early_miss_and_a_save_mix_no_versions() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let others = named("others", 0).await?;
-        for is_freed in [false, true] {
-            let ranks = named(&format!("engine-{is_freed}"), 0).await?;
-            ensure!(found_by(&ranks[0]).await?.is_none());
-            store(&others, "one", 4, 40).await?;
-            for cache in ranks.iter().rev() {
-                ensure!(found_by(cache).await? == Some(40));
-            }
-            store(&ranks, "two", 8, 48).await?;
-            if is_freed {
-                others[0].free("one").await?;
-            }
-            ensure!(found_by(&ranks[1]).await? == (!is_freed).then_some(40));
-            tokio::try_join!(others[0].free("one"), others[0].free("two"))?;
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn a_joined_search_keeps_a_late_rank_to_the_first_ranks_version() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
-        store(&others, "one", 4, 40).await?;
-        ensure!(found_by(&ranks[0]).await? == Some(40));
-        store(&others, "two", 8, 48).await?;
-        ensure!(try_join_all(ranks.iter().map(found_by)).await? == [Some(40); 4]);
-        Ok(())
-    });
-}
-
-#[test]
-fn no_rank_gets_another_version_than_one_holds() {
-    story(async || {
-        let sim = Sim::start(Shape::in_memory(1)).await;
-        let ranks = named("engine", 0).await?;
-        store(&ranks, "one", 8, 40).await?;
-        let held = ranks[0].resolve(keys(0..8)).await?;
-        ranks[0].free("one").await?;
-        store(&ranks, "two", 8, 48).await?;
-        for seconds in [0, 0, 60, 0] {
-            ensure!(found_by(&ranks[1]).await?.is_none());
-            sim.rest(seconds).await;
-        }
-        drop(held);
-        ensure!(found_by(&ranks[1]).await? == Some(48));
-        Ok(())
-    });
-}
-
-#[test]
-fn searches_of_one_rank_cost_the_others_one_miss_of_what_they_store_anew() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let ranks = named("engine", 0).await?;
-        store(&ranks, "one", 8, 40).await?;
-        for _ in 0..10 {
-            found_by(&ranks[0]).await?;
-        }
-        ranks[0].free("one").await?;
-        store(&ranks, "two", 8, 48).await?;
-        for (search, cache) in ranks.iter().cycle().take(12).enumerate() {
-            ensure!(found_by(cache).await? == (!(1..4).contains(&search)).then_some(48), "search {search}");
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn ranks_that_read_a_session_around_a_replacement_mix_no_versions() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
-        store(&others, "one", 4, 40).await?;
-        ensure!(ranks[0].read("one").await?.len() == 4);
-        let handles = open(&others, "one").await?;
-        try_join_all(handles.iter().enumerate().map(|(rank, it)| it.replace_from(2, parts(rank, 2..4, 48))))
-            .await?;
-        for (read, cache) in ranks.iter().cycle().take(8).enumerate().skip(1) {
-            ensure!(cache.read("one").await?.len() == if read < 4 { 2 } else { 4 }, "read {read}");
-        }
-        Ok(())
-    });
 }
 
 #[test]
 fn a_turn_that_has_fallen_back_keeps_to_the_first_ranks_versions() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
-        let ranks = Vec::from_iter(engine(0).await?.iter().map(|it| it.with_timeout(5 * TIMEOUT)));
+        let ranks = Vec::from_iter(request(&engine(0).await?).iter().map(|it| it.with_timeout(5 * TIMEOUT)));
         try_join_all(ranks.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..8, 40)))).await?;
         store(&ranks, "agent", 8, 48).await?;
         sim.etcd().pause();
         sim.partition(&[0], &[1, 2]);
         let turn = ranks[1].turn("agent").await?;
-        ensure!(turn.fell_back() && found_by(&ranks[0]).await? == Some(40));
+        ensure!(turn.fell_back() && contents(&ranks[0].resolve(keys(0..8)).await?) == parts(0, 0..8, 40));
         ensure!(contents(&turn.resolve(&keys(0..8)[..]).await?) == parts(1, 0..8, 40));
         Ok(())
     });
 }
 
 #[test]
-fn a_search_does_not_end_at_another_engines_timeout() {
+fn a_search_does_not_end_at_another_requests_timeout() {
     story(async || {
         let sim =
             Sim::start(Shape::in_memory(3).arg("--link-rate=2000000").arg("--spare-copies=never")).await;
-        let writers = named("writers", 0).await?;
-        for (at, names) in [(0, ["hasty", "patient"]), (100, ["", ""])] {
+        let writers = engine(0).await?;
+        for (at, is_one_engine) in [(0, false), (100, true)] {
             let put = |(rank, cache)| Cache::put(cache, parts(rank, at..at + 24, SIZES[1]));
             try_join_all(writers.iter().enumerate().map(put)).await?;
             sim.rest(1).await;
-            let (hasty, patient) = (named(names[0], 1).await?, named(names[1], 1).await?);
+            let (one, other) = (engine(1).await?, engine(1).await?);
+            let (hasty, patient) = (request(&one), request(if is_one_engine { &one } else { &other }));
             let both = async |(hasty, patient): (&Cache, &Cache)| {
                 let (hasty, patient) = (hasty.with_timeout(TIMEOUT / 20), patient.with_timeout(15 * TIMEOUT));
                 tokio::join!(hasty.resolve(keys(at..at + 24)), patient.resolve(keys(at..at + 24))).1
@@ -356,8 +234,12 @@ fn ranks_that_have_fallen_back_get_one_answer_to_a_put() {
 #[test]
 fn the_first_ranks_death_amid_an_append_is_no_fault_of_the_others_arguments() {
     /// The second append names a view, and waits in the node behind the first.
-    async fn append_twice(rank: usize) -> Result<Vec<Version>, Error> {
-        let cache = connect_as("one", 0, rank as u32).await.unwrap().with_timeout(10 * TIMEOUT);
+    async fn append_twice(name: &str, rank: usize) -> Result<Vec<Version>, Error> {
+        let cache = connect_as(name, 0, rank as u32)
+            .await
+            .unwrap()
+            .with_timeout(10 * TIMEOUT)
+            .for_request("first")?;
         let turn = cache.turn("agent").await?;
         assert_eq!(turn.resolve(&keys(0..2)[..]).await?.len(), 2);
         sleep(Duration::from_secs(1)).await;
@@ -371,11 +253,12 @@ fn the_first_ranks_death_amid_an_append_is_no_fault_of_the_others_arguments() {
 
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
-        let writers = named("writers", 0).await?;
+        let writers = engine(0).await?;
         try_join_all(writers.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..2, 40)))).await?;
-        let first = Host::add().spawn("rank", || {
+        let name: &str = draw_engine_name().leak();
+        let first = Host::add().spawn("rank", move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            drop(runtime.block_on(append_twice(0)));
+            drop(runtime.block_on(append_twice(name, 0)));
         });
         let fault = async {
             sleep(Duration::from_millis(900)).await;
@@ -383,7 +266,7 @@ fn the_first_ranks_death_amid_an_append_is_no_fault_of_the_others_arguments() {
             sleep(Duration::from_millis(400)).await;
             first.kill();
         };
-        let (others, ()) = tokio::join!(join_all((1..4).map(append_twice)), fault);
+        let (others, ()) = tokio::join!(join_all((1..4).map(|rank| append_twice(name, rank))), fault);
         ensure!(others.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{others:?}");
         Ok(())
     });

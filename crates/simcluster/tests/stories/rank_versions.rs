@@ -1,19 +1,53 @@
-//! Whatever others do to a session between its ranks' calls, their turns and reads mix no versions.
+//! Whatever happens between the ranks' calls, a request has one version of each block.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use tensorkeel_client::{Blocks, Cache, Error, Turn};
+use rand::{random_bool, random_range};
+use tensorkeel_client::{Blocks, Cache, Error, Turn, draw_engine_name};
 use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, story};
+use tokio::time::{Instant, sleep};
 
-use crate::rank_outcomes::{named, store};
-use crate::ranks::{keys, open, parts};
+use crate::rank_outcomes::store;
+use crate::ranks::{TIMEOUT, connect_as, engine, expect, keys, named, open, parts, request};
 
-/// The length of each part, which tells its version.
-fn lens<'a>(views: impl IntoIterator<Item = &'a Blocks>) -> Vec<usize> {
-    views.into_iter().flat_map(|view| view.iter().map(|block| block.data().len())).collect()
+/// Each way in which a rank can ask for the four keys, which the session "chat" may have.
+#[derive(Debug, Clone, Copy)]
+enum Way {
+    Turn,
+    TurnStream,
+    Keys,
+    KeyStream,
+    Handle,
+    HandleStream,
+    Read,
 }
 
-async fn context(turn: &Turn, is_streamed: bool) -> Result<Vec<Blocks>> {
+const WAYS: [Way; 7] =
+    [Way::Turn, Way::TurnStream, Way::Keys, Way::KeyStream, Way::Handle, Way::HandleStream, Way::Read];
+
+async fn find(cache: &Cache, way: Way) -> Result<Vec<Blocks>, Error> {
+    let mut stream = match way {
+        Way::Turn | Way::TurnStream => {
+            return context(&cache.turn("chat").await?, matches!(way, Way::TurnStream)).await;
+        }
+        Way::Keys => return Ok(vec![cache.resolve(keys(0..4)).await?]),
+        Way::Handle => return Ok(vec![cache.open("chat").await?.resolve().await?]),
+        Way::Read => return Ok(vec![cache.read("chat").await?]),
+        Way::KeyStream => cache.stream(keys(0..4), None)?,
+        Way::HandleStream => cache.open("chat").await?.stream(4),
+    };
+    let mut batches = Vec::new();
+    while let Some(batch) = stream.next().await? {
+        batches.push(batch);
+    }
+    Ok(batches)
+}
+
+async fn context(turn: &Turn, is_streamed: bool) -> Result<Vec<Blocks>, Error> {
     if !is_streamed {
         return Ok(vec![turn.resolve(&keys(0..4)[..]).await?]);
     }
@@ -24,13 +58,20 @@ async fn context(turn: &Turn, is_streamed: bool) -> Result<Vec<Blocks>> {
     Ok(batches)
 }
 
-async fn begin(engine: &[Cache]) -> Result<Vec<Turn>> {
-    Ok(try_join_all(engine.iter().map(|it| it.turn("chat"))).await?)
+/// The length of each part, which tells its version.
+fn lens<'a>(views: impl IntoIterator<Item = &'a Blocks>) -> Vec<usize> {
+    views.into_iter().flat_map(|view| view.iter().map(|block| block.data().len())).collect()
 }
 
-async fn save(turns: &[Turn], len: usize) -> Vec<Result<(), Error>> {
-    let save = async |(rank, turn): (_, &Turn)| turn.append(2, parts(rank, 2..4, len)).await.map(drop);
-    join_all(turns.iter().enumerate().map(save)).await
+async fn all_find(engine: &[Cache], way: Way, expected: [usize; 4]) -> Result<()> {
+    for found in try_join_all(request(engine).iter().map(|cache| find(cache, way))).await? {
+        ensure!(lens(&found) == expected, "{way:?} gives {found:?}");
+    }
+    Ok(())
+}
+
+async fn begin(engine: &[Cache]) -> Result<Vec<Turn>> {
+    Ok(try_join_all(request(engine).iter().map(|it| it.turn("chat"))).await?)
 }
 
 /// Gives the last two of the four keys other bytes.
@@ -42,62 +83,27 @@ async fn replace(engine: &[Cache], name: &str, len: usize) -> Result<()> {
 }
 
 #[test]
-fn a_rank_that_begins_its_turn_late_gets_no_other_version() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let others = named("others", 0).await?;
-        let places = [("chat", "chat"), ("earlier", "chat"), ("chat", "later"), ("earlier", "later")];
-        for (case, (first_in, then_in)) in places.into_iter().cycle().take(16).enumerate() {
-            let (ranks, is_streamed, is_held) =
-                (named(&format!("engine-{case}"), 0).await?, case & 4 > 0, case & 8 > 0);
-            store(&others, first_in, 4, 40).await?;
-            let first = context(&ranks[0].turn("chat").await?, is_streamed).await?;
-            ensure!(lens(&first) == [40; 4]);
-            let first = is_held.then_some(first);
-            others[0].free(first_in).await?;
-            store(&others, then_in, 2, 40).await?;
-            replace(&others, then_in, 48).await?;
-            for cache in &ranks[1..] {
-                let turn = cache.turn("chat").await?;
-                for _ in 0..3 {
-                    let found = lens(&context(&turn, is_streamed).await?);
-                    ensure!(!found.contains(&48), "case {case} has {found:?}");
-                }
-            }
-            drop(first);
-            for cache in &ranks {
-                let found = lens(&context(&cache.turn("chat").await?, is_streamed).await?);
-                ensure!(then_in != "chat" || found == [40, 40, 48, 48], "case {case} goes on with {found:?}");
-            }
-            tokio::try_join!(others[0].free("chat"), others[0].free("later"))?;
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn no_lone_call_and_no_refused_save_frees_a_turn_of_a_held_version() {
+fn late_ranks_get_what_the_first_has_got_as_far_as_that_is_still_there() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(1)).await;
-        let others = named("others", 0).await?;
-        for lone_opens in 0..3 {
-            let ranks = named(&format!("engine-{lone_opens}"), 0).await?;
-            store(&others, "chat", 4, 40).await?;
-            let before = begin(&ranks).await?;
-            context(&before[1], false).await?;
-            for cache in ranks[1..].iter().cycle().take(3 * lone_opens) {
-                cache.open("chat").await?;
-            }
-            let held = context(&ranks[0].turn("chat").await?, false).await?;
+        let others = engine(0).await?;
+        for (way, is_held) in WAYS.into_iter().flat_map(|way| [(way, true), (way, false)]) {
+            let engine = engine(0).await?;
+            let ranks = request(&engine);
+            store(&others, "chat", 2, 40).await?;
+            replace(&others, "chat", 40).await?;
+            let first = find(&ranks[0], way).await?;
+            ensure!(lens(&first) == [40; 4]);
+            let _first = is_held.then_some(first);
             replace(&others, "chat", 48).await?;
-            ensure!(save(&before, 56).await.iter().all(|it| matches!(it, Err(Error::Moved(_)))));
-            for cache in &ranks[1..] {
-                ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [40; 2]);
-                sim.rest(20).await;
-            }
-            drop(held);
             sim.rest(1).await;
-            ensure!(lens(&context(&ranks[1].turn("chat").await?, false).await?) == [40, 40, 48, 48]);
+            for cache in &ranks[1..] {
+                let found = find(cache, way).await?;
+                let (last, kept) = (found.last().unwrap(), if is_held { 4 } else { 2 });
+                ensure!(lens(&found) == vec![40; kept], "{way:?} gives {found:?}");
+                ensure!((last.missed(), last.shed()) == (4 - kept as u32, false), "{way:?} gives {found:?}");
+            }
+            all_find(&engine, way, [40, 40, 48, 48]).await?;
             others[0].free("chat").await?;
         }
         Ok(())
@@ -105,10 +111,206 @@ fn no_lone_call_and_no_refused_save_frees_a_turn_of_a_held_version() {
 }
 
 #[test]
-fn turns_find_their_own_writes_and_then_those_of_others_while_views_are_held() {
+fn a_request_gets_no_second_version_however_often_and_in_whatever_way_it_asks() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
+        let (others, ranks) = (engine(0).await?, request(&engine(0).await?));
+        store(&others, "chat", 4, 40).await?;
+        ensure!(lens(&find(&ranks[0], Way::Keys).await?) == [40; 4]);
+        ensure!(lens(&find(&ranks[1], Way::Keys).await?) == [40; 4]);
+        replace(&others, "chat", 48).await?;
+        // It asks again alone, and so gets nothing.
+        ensure!(matches!(find(&ranks[1], Way::Keys).await, Err(Error::Unavailable(_))));
+        for way in WAYS {
+            for cache in [&ranks[0], &ranks[2]] {
+                let found = find(cache, way).await?;
+                ensure!(lens(&found).iter().all(|len| *len == 40), "{way:?} gives {found:?}");
+                ensure!(lens(&found).len() >= 2, "{way:?} gives {found:?}");
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rank_that_is_many_requests_ahead_mixes_none_of_them() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, engine) = (engine(0).await?, engine(0).await?);
+        store(&others, "chat", 2, 40).await?;
+        let mut requests = Vec::new();
+        for (len, way) in (40..110).zip(WAYS.into_iter().cycle()) {
+            replace(&others, "chat", len).await?;
+            let ranks = request(&engine);
+            requests.push((find(&ranks[0], way).await?, ranks, way, len));
+        }
+        for (_held, ranks, way, len) in requests.iter().rev() {
+            for cache in &ranks[1..] {
+                ensure!(lens(&find(cache, *way).await?) == [40, 40, *len, *len], "{way:?}");
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restart_between_the_ranks_calls_fails_that_request_and_costs_the_next_nothing() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let others = engine(1).await?;
+        for (way, seconds) in WAYS.into_iter().zip([0, 20].into_iter().cycle()) {
+            let engine = engine(0).await?;
+            let ranks = request(&engine);
+            store(&others, "chat", 4, 40).await?;
+            let first = find(&ranks[0], way).await?;
+            sim.restart(0);
+            sim.ready().await?;
+            others[0].free("chat").await?;
+            store(&others, "chat", 4, 48).await?;
+            sim.rest(seconds).await;
+
+            let late = join_all(ranks[1..].iter().map(|cache| find(cache, way))).await;
+            ensure!(late.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{way:?} gives {late:?}");
+            ensure!(lens(&first) == [40; 4] && lens(&find(&ranks[0], way).await?).is_empty());
+            all_find(&engine, way, [48; 4]).await?;
+            others[0].free("chat").await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn erratic_ranks_never_mix_versions() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let (writers, engine) = ([engine(0).await?, engine(1).await?], engine(0).await?);
+        let (is_over, shared) = (Cell::new(false), Cell::new(0));
+        let lag = || {
+            sleep(Duration::from_micros(random_range(0..if random_bool(0.02) { 4_000_000 } else { 9000 })))
+        };
+        let disturb = async {
+            for len in (40..).take_while(|_| !is_over.get()) {
+                let (writers, name) = (&writers[random_range(0..2)], ["chat", "other"][random_range(0..2)]);
+                drop(writers[0].free(name).await);
+                drop(store(writers, name, 4, len).await);
+                if random_bool(0.004) {
+                    sim.restart(0);
+                    sim.ready().await?;
+                }
+                sleep(Duration::from_millis(random_range(0..60))).await;
+            }
+            Ok::<_, anyhow::Error>(())
+        };
+        let serve = async || {
+            for _ in 0..12 {
+                let (ways, seen) =
+                    ([0; 3].map(|_| WAYS[random_range(0..WAYS.len())]), RefCell::new(Vec::new()));
+                let ask = async |(rank, cache): (usize, Cache)| {
+                    for way in ways.into_iter().cycle().take(4).filter(|_| random_bool(0.9)) {
+                        lag().await;
+                        let found = lens(&find(&cache, way).await.unwrap_or_default());
+                        shared.update(|shared| shared + usize::from(rank > 0 && !found.is_empty()));
+                        seen.borrow_mut().extend(found.into_iter().enumerate());
+                    }
+                };
+                join_all(request(&engine).into_iter().enumerate().map(ask)).await;
+                let (seen, mut first) = (seen.take(), BTreeMap::new());
+                ensure!(
+                    seen.iter().all(|(at, len)| first.entry(at).or_insert(len) == &len),
+                    "{ways:?}: {seen:?}"
+                );
+            }
+            Ok(())
+        };
+        let serve_all = async {
+            let outcome = try_join_all([serve(), serve(), serve()]).await;
+            is_over.set(true);
+            outcome
+        };
+        tokio::try_join!(disturb, serve_all)?;
+        ensure!(shared.get() >= 20, "only {} lookups were passed on", shared.get());
+        Ok(())
+    });
+}
+
+#[test]
+fn ranks_do_not_wait_for_what_the_first_will_not_look_for() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (mut ranks, began) = (request(&engine(0).await?), Instant::now());
+        let reads = join_all(ranks.iter().rev().map(|cache| cache.read("none"))).await;
+        ensure!(reads.iter().all(|it| matches!(it, Err(Error::Miss(_)))), "{reads:?}");
+
+        let first = ranks.remove(0);
+        let leave = async {
+            sleep(TIMEOUT / 10).await;
+            drop(first);
+        };
+        let (waiting, ()) = tokio::join!(find(&ranks[0], Way::Keys), leave);
+        let later = find(&ranks[1], Way::KeyStream).await;
+        ensure!([waiting, later].iter().all(|it| matches!(it, Err(Error::Unavailable(_)))));
+        ensure!(began.elapsed() < TIMEOUT / 2, "they have waited for their timeout");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lookup_that_cannot_be_exact_is_refused() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let says =
+            |error: Option<Error>, word| matches!(error, Some(Error::Invalid(it)) if it.contains(word));
+        let ranks = engine(0).await?;
+        store(&ranks, "chat", 4, 40).await?;
+        for way in WAYS {
+            for cache in &ranks {
+                ensure!(says(find(cache, way).await.err(), "for_request"), "{way:?}");
+            }
+        }
+        ensure!(says(named("", 0).await?[0].for_request("first").err(), "draw_engine_name"));
+        let drawn = draw_engine_name();
+        for name in ["engine", &drawn[..drawn.len() - 1], "engine-0000000000000001-00000000"] {
+            ensure!(says(ranks[0].for_rank_of(name, 0, 2).err(), "draw_engine_name"));
+        }
+
+        let versions =
+            Vec::from_iter(find(&request(&ranks)[0], Way::Read).await?[0].iter().map(|it| it.version()));
+        ensure!(ranks[3].resolve_exact(keys(0..4), &versions).await?.len() == 4);
+        ensure!(ranks[2].stream(keys(0..4), Some(&versions))?.next().await?.is_some_and(|it| it.len() == 4));
+
+        let twice = async |rank: usize| find(&ranks[rank].for_request("twice")?, Way::Keys).await;
+        ensure!(lens(&twice(0).await?) == [40; 4] && lens(&twice(1).await?) == [40; 4]);
+        ensure!(says(twice(1).await.err(), "one name"));
+        twice(0).await?;
+        ensure!(says(twice(2).await.err(), "one name"));
+        Ok(())
+    });
+}
+
+#[test]
+fn replicas_and_ranks_without_a_handle_follow_the_first_ranks_turn() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, name) = (engine(0).await?, draw_engine_name());
+        let mut workers = named(&name, 0).await?;
+        for rank in [0, 0, 3] {
+            workers.push(connect_as(&name, 0, rank).await?.for_replica());
+        }
+        let workers = request(&workers);
+        store(&others, "chat", 4, 40).await?;
+        store(&others, "other", 4, 48).await?;
+        let follow = try_join_all(workers[1..].iter().map(|cache| find(cache, Way::KeyStream)));
+        let (followers, first) = tokio::try_join!(follow, find(&workers[0], Way::TurnStream))?;
+        ensure!(followers.iter().chain([&first]).all(|it| lens(it) == [40; 4]), "{followers:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn turns_find_what_others_have_stored_while_earlier_views_are_held() {
+    story(async || {
+        let _sim = Sim::start(Shape::in_memory(1)).await;
+        let (others, ranks) = (engine(0).await?, engine(0).await?);
         store(&others, "chat", 4, 40).await?;
         // The others never make this one.
         ranks[0].open("chat").await?;
@@ -119,10 +321,9 @@ fn turns_find_their_own_writes_and_then_those_of_others_while_views_are_held() {
             for turn in &turns {
                 ensure!(lens(&*held.push_mut(context(turn, false).await?)) == [40, 40, last, last]);
             }
-            save(&turns, len).await.into_iter().collect::<Result<(), _>>()?;
-            for turn in &turns {
-                ensure!(lens(&context(turn, true).await?) == [40, 40, len, len]);
-            }
+            try_join_all(turns.iter().enumerate().map(|(rank, it)| it.append(2, parts(rank, 2..4, len))))
+                .await?;
+            all_find(&ranks, Way::TurnStream, [40, 40, len, len]).await?;
             last = len + 8;
             replace(&others, "chat", last).await?;
         }
@@ -134,48 +335,13 @@ fn turns_find_their_own_writes_and_then_those_of_others_while_views_are_held() {
 fn two_sessions_give_ranks_their_own_versions_of_a_key() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (ranks, mut held) = (named("engine", 0).await?, Vec::new());
+        let (ranks, mut held) = (engine(0).await?, Vec::new());
         store(&ranks, "40", 4, 40).await?;
         store(&ranks, "48", 4, 48).await?;
-        for (rank, len) in [(0, 40), (1, 48), (0, 48), (1, 40)] {
-            let found = context(&ranks[rank].turn(&len.to_string()).await?, false).await?;
+        for (rank, len) in [(0, 40), (0, 48), (1, 48), (1, 40)] {
+            let name = len.to_string();
+            let found = context(&ranks[rank].for_request(&name)?.turn(&name).await?, false).await?;
             ensure!(lens(&*held.push_mut(found)) == [len; 4]);
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn a_read_counts_whether_or_not_the_session_lists_the_block() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let others = named("others", 0).await?;
-        for (name, exists, had_all) in [("new", false, false), ("short", true, false), ("cut", true, true)] {
-            let ranks = named(name, 0).await?;
-            if exists {
-                store(&others, name, if had_all { 4 } else { 2 }, 40).await?;
-            }
-            if had_all {
-                for cache in &ranks {
-                    cache.read(name).await?;
-                }
-                try_join_all(open(&others, name).await?.iter().map(|it| it.truncate(2))).await?;
-            }
-            ensure!(ranks[0].read(name).await.is_ok() == exists);
-            if !exists {
-                store(&others, name, 2, 40).await?;
-            }
-            replace(&others, name, 40).await?;
-            for cache in &ranks {
-                ensure!(cache.read(name).await?.len() == 4);
-            }
-            replace(&others, name, 48).await?;
-            for cache in &ranks[1..] {
-                ensure!(lens([&cache.read(name).await?]) == [40; 2], "{name}");
-            }
-            for cache in ranks.iter().rev() {
-                ensure!(lens([&cache.read(name).await?]) == [40, 40, 48, 48], "{name}");
-            }
         }
         Ok(())
     });
@@ -185,30 +351,12 @@ fn a_read_counts_whether_or_not_the_session_lists_the_block() {
 fn keys_find_what_a_read_has_fetched_once_its_home_is_dead() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
-        let ranks = named("engine", 0).await?;
-        store(&named("home", 1).await?, "chat", 4, 40).await?;
+        let ranks = engine(0).await?;
+        store(&engine(1).await?, "chat", 4, 40).await?;
         ensure!(sim.client(0).cache(NAMESPACE)?.read("chat").await?.len() == 4);
         sim.kill(1);
         sim.rest(2).await;
-        for cache in &ranks {
-            ensure!(lens([&cache.resolve(keys(0..4)).await?]) == [40; 4]);
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn what_a_rank_must_miss_is_not_shed() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
-        store(&others, "chat", 4, 40).await?;
-        let _held = (ranks[0].read("chat").await?, ranks[0].resolve(keys(0..4)).await?);
-        replace(&others, "chat", 48).await?;
-        for view in [ranks[1].read("chat").await?, ranks[1].resolve(keys(0..4)).await?] {
-            ensure!((view.len(), view.missed(), view.shed()) == (2, 2, false), "{view:?}");
-        }
-        Ok(())
+        all_find(&ranks, Way::Keys, [40; 4]).await
     });
 }
 
@@ -216,154 +364,38 @@ fn what_a_rank_must_miss_is_not_shed() {
 fn ranks_that_resolve_a_sessions_lost_blocks_one_after_the_other_can_append() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
-        store(&named("home", 0).await?, "chat", 4, 40).await?;
-        let third = named("third", 2).await?;
+        store(&engine(0).await?, "chat", 4, 40).await?;
+        let third = engine(2).await?;
         try_join_all(third.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..4, 40)))).await?;
         sim.restart(0);
         sim.ready().await?;
         sim.rest(2).await;
 
-        let (turns, mut views) = (begin(&named("here", 1).await?).await?, Vec::new());
+        let here = engine(1).await?;
+        let turns = begin(&here).await?;
         for turn in &turns {
-            views.push(turn.resolve(&keys(0..6)[..]).await?);
+            ensure!(turn.resolve(&keys(0..6)[..]).await?.len() == 4);
         }
-        let at = views.iter().map(Blocks::len).min().unwrap_or(0);
-
-        let save = async |(rank, turn): (_, &Turn)| turn.append(at, parts(rank, at.into()..6, 40)).await;
-        try_join_all(turns.iter().enumerate().map(save)).await?;
-        Ok(())
+        try_join_all(turns.iter().enumerate().map(|(rank, it)| it.append(4, parts(rank, 4..6, 40)))).await?;
+        expect(&here, "chat", 0..6, 40).await
     });
 }
 
 #[test]
-fn a_turn_that_only_one_rank_continues_by_keys_puts_none_ahead_in_their_searches() {
+fn what_a_stream_has_found_by_keys_joins_the_session() {
     story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let others = named("others", 0).await?;
-        for is_streamed in [false, true] {
-            let ranks = named(&format!("engine-{is_streamed}"), 0).await?;
-            store(&others, "chat", 4, 40).await?;
-            for cache in &ranks {
-                context(&cache.turn("chat").await?, is_streamed).await?;
-                others[0].free("chat").await?;
-            }
-            store(&others, "old", 4, 40).await?;
-            ensure!(lens([&ranks[0].resolve(keys(0..4)).await?]) == [40; 4]);
-            others[0].free("old").await?;
-            store(&others, "new", 4, 48).await?;
-            // Nor does a turn of the first rank free the others of the search that they owe.
-            ensure!(lens(&context(&ranks[0].turn("next").await?, is_streamed).await?) == [48; 4]);
-            for cache in &ranks[1..] {
-                ensure!(cache.resolve(keys(0..4)).await?.is_empty());
-                ensure!(lens(&context(&cache.turn("next").await?, is_streamed).await?) == [48; 4]);
-            }
-            for cache in &ranks {
-                ensure!(lens([&cache.resolve(keys(0..4)).await?]) == [48; 4]);
-            }
-            others[0].free("new").await?;
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn later_turns_free_no_rank_of_the_versions_of_an_earlier_one() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let others = named("others", 0).await?;
-        for (first_in, resolves) in ["old", "chat"].into_iter().flat_map(|it| [(it, 0), (it, 6), (it, 70)]) {
-            let ranks = named(&format!("{first_in}-{resolves}"), 0).await?;
-            store(&others, first_in, 4, 40).await?;
-            // A turn holds what it has found by keys, so each is dropped once it has served.
-            let mut earlier = begin(&ranks).await?;
-            ensure!(lens(&context(&earlier.remove(0), false).await?) == [40; 4]);
-            for _ in 0..resolves {
-                ensure!(lens(&context(&begin(&ranks).await?[0], false).await?) == [40; 4]);
-            }
-            let later = begin(&ranks).await?;
-            try_join_all(later.iter().enumerate().map(|(rank, it)| it.append(0, parts(rank, 8..9, 40))))
+        let _sim = Sim::start(Shape::in_memory(3)).await;
+        let (others, ranks) = (engine(1).await?, engine(0).await?);
+        store(&ranks, "chat", 1, 40).await?;
+        for at in 1..4 {
+            try_join_all(others.iter().enumerate().map(|(rank, it)| it.put(parts(rank, at..at + 1, 40))))
                 .await?;
-            others[0].free(first_in).await?;
-            store(&others, "new", 4, 48).await?;
-            for turn in earlier {
-                let found = lens(&context(&turn, false).await?);
-                ensure!(found.is_empty(), "{found:?} after {resolves} resolves in {first_in}");
-            }
-            for turn in &begin(&ranks).await? {
-                ensure!(lens(&context(turn, false).await?) == [48; 4]);
-            }
-            tokio::try_join!(others[0].free("chat"), others[0].free("new"))?;
         }
-        Ok(())
-    });
-}
-
-#[test]
-fn an_open_that_has_failed_for_all_ranks_costs_their_later_turns_nothing() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
-        store(&others, "chat", 4, 40).await?;
-        for (len, fails) in [(48, true), (56, false), (64, true), (72, false)] {
-            for cache in ranks.iter().filter(|_| fails) {
-                ensure!(matches!(cache.fork("none", "chat", None).await, Err(Error::Miss(_))));
-            }
-            replace(&others, "chat", len).await?;
-            for cache in &ranks {
-                ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [40, 40, len, len]);
-            }
+        let turns = begin(&ranks).await?;
+        for found in try_join_all(turns.iter().map(|turn| context(turn, true))).await? {
+            ensure!(found.len() > 1 && lens(&found) == [40; 4], "{found:?}");
         }
-        Ok(())
-    });
-}
-
-#[test]
-fn an_open_that_has_failed_for_some_ranks_splits_no_later_turn() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(1)).await;
-        let (others, ranks) = (named("others", 0).await?, named("engine", 0).await?);
-        store(&others, "chat", 4, 40).await?;
-        for cache in &ranks[1..] {
-            ensure!(matches!(cache.fork("none", "chat", None).await, Err(Error::Miss(_))));
-        }
-        begin(&ranks).await?;
-        ensure!(lens(&context(&ranks[0].turn("chat").await?, false).await?) == [40; 4]);
-        replace(&others, "chat", 48).await?;
-        for cache in &ranks[1..] {
-            ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [40; 2]);
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn a_restart_of_their_node_between_the_ranks_calls_mixes_no_versions() {
-    story(async || {
-        let sim = Sim::start(Shape::in_memory(3)).await;
-        let (others, ranks) = (named("others", 1).await?, named("engine", 0).await?);
-        store(&others, "chat", 4, 40).await?;
-        let first = context(&ranks[0].turn("chat").await?, false).await?;
-        ensure!(lens(&first) == [40; 4] && ranks[0].resolve(keys(0..4)).await?.len() == 4);
-        sim.restart(0);
-        sim.ready().await?;
-        others[0].free("chat").await?;
-        store(&others, "chat", 4, 48).await?;
-
-        for (cache, is_streamed) in ranks[1..].iter().zip([false, true, false]) {
-            ensure!(lens(&context(&cache.turn("chat").await?, is_streamed).await?).is_empty());
-            for view in [cache.resolve(keys(0..4)).await?, cache.read("chat").await?] {
-                ensure!((view.len(), view.missed(), view.shed()) == (0, 4, false), "{view:?}");
-            }
-        }
-        let versions = Vec::from_iter(others[0].read("chat").await?.iter().map(|it| it.version()));
-        ensure!(ranks[1].resolve_exact(keys(0..4), &versions).await?.len() == 4);
-        ensure!(sim.client(0).cache(NAMESPACE)?.read("chat").await?.len() == 4);
-
-        drop(first);
-        sim.rest(16).await;
-        for cache in &ranks {
-            ensure!(lens(&context(&cache.turn("chat").await?, false).await?) == [48; 4]);
-        }
-        Ok(())
+        try_join_all(turns.iter().enumerate().map(|(rank, it)| it.append(4, parts(rank, 4..5, 40)))).await?;
+        expect(&ranks, "chat", 0..5, 40).await
     });
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use rand::{random_bool, random_range};
-use tensorkeel_client::{Blocks, Bytes, Cache, Client, Error, Key, Session};
+use rand::{random, random_bool, random_range};
+use tensorkeel_client::{Blocks, Bytes, Cache, Client, Error, Key, Session, draw_engine_name};
 use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, key, run, story};
 use tensorkeel_simkernel::Host;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,17 +16,23 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// The lengths of parts that travel in their calls, and that are written in place. Both end inside a cache line.
 pub(crate) const SIZES: [usize; 2] = [40, 40_008];
 
-async fn connect(host: usize, rank: u32) -> Result<Cache> {
-    connect_as("", host, rank).await
-}
-
 pub(crate) async fn connect_as(engine: &str, host: usize, rank: u32) -> Result<Cache> {
     let client = Client::connect(format!("/run/host-{host}")).await?;
     Ok(client.with_timeout(TIMEOUT).cache(NAMESPACE)?.for_rank_of(engine, rank, RANKS)?)
 }
 
 pub(crate) async fn engine(host: usize) -> Result<Vec<Cache>> {
-    try_join_all((0..RANKS).map(|rank| connect(host, rank))).await
+    named(&draw_engine_name(), host).await
+}
+
+pub(crate) async fn named(name: &str, host: usize) -> Result<Vec<Cache>> {
+    try_join_all((0..RANKS).map(|rank| connect_as(name, host, rank))).await
+}
+
+/// The same ranks, in a new request.
+pub(crate) fn request(engine: &[Cache]) -> Vec<Cache> {
+    let name = random::<u64>().to_string();
+    engine.iter().map(|cache| cache.for_request(&name).unwrap()).collect()
 }
 
 /// One rank after the other, in any order.
@@ -63,7 +69,7 @@ pub(crate) fn all_stored(outcomes: Vec<Result<(), Error>>) -> Result<()> {
 }
 
 pub(crate) async fn expect(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize) -> Result<()> {
-    for (rank, cache) in engine.iter().enumerate() {
+    for (rank, cache) in request(engine).iter().enumerate() {
         let view = cache.read(name).await?;
         view.verify()?;
         ensure!(
@@ -84,7 +90,7 @@ async fn take_turn(engine: &[Cache], name: &str, numbers: Range<u64>, len: usize
         turn.append(found.len(), new).await?;
         Ok(found.len())
     };
-    try_join_all(engine.iter().enumerate().map(take)).await
+    try_join_all(request(engine).iter().enumerate().map(take)).await
 }
 
 async fn compare_commits(hosts: usize, held: u64) -> Result<()> {
@@ -224,7 +230,7 @@ fn a_move_between_two_ranks_appends_refuses_both() {
 fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(3)).await;
-        let mut engine = engine(0).await?;
+        let (readers, mut engine) = (engine(0).await?, named("", 0).await?);
         for (number, len) in SIZES.into_iter().cycle().take(8).enumerate() {
             let name = format!("agent-{number}");
             let alone = append(&open(&engine[..3], &name).await?, 0..2, len).await;
@@ -233,7 +239,7 @@ fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
             all_stored(append(&handles, 0..2, len).await)?;
 
             handles.pop();
-            engine[3] = connect(0, 3).await?;
+            engine[3] = connect_as("", 0, 3).await?;
             let restart = async {
                 sleep(TIMEOUT / 10).await;
                 engine[3].open(&name).await
@@ -242,7 +248,7 @@ fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
             ensure!(waiting.iter().all(|it| matches!(it, Err(Error::Moved(_)))), "{waiting:?}");
             let handles = [open(&engine[..3], &name).await?, vec![restarted?]].concat();
             all_stored(append(&handles, 2..4, len).await)?;
-            expect(&engine, &name, 0..4, len).await?;
+            expect(&readers, &name, 0..4, len).await?;
         }
         Ok(())
     });
@@ -252,7 +258,7 @@ fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
 fn every_rank_learns_that_an_unconfirmed_append_has_landed() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
-        let handles = open(&engine(0).await?, "agent").await?;
+        let handles = open(&request(&engine(0).await?), "agent").await?;
         sim.harm_links(&[1, 2], &[0], LinkFault::Slow(Duration::from_millis(200)));
         let hasty = Vec::from_iter(handles.iter().map(|it| it.with_timeout(Duration::from_millis(50))));
         ensure!(append(&hasty, 0..2, 40).await.iter().all(|it| matches!(it, Err(Error::Unconfirmed(_)))));
@@ -272,14 +278,14 @@ fn every_rank_learns_that_an_unconfirmed_append_has_landed() {
 fn a_killed_rank_leaves_no_memory_and_no_call_behind() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
-        let engine = try_join_all((0..RANKS).map(|rank| connect_as("one", 0, rank))).await?;
+        let name: &str = draw_engine_name().leak();
+        let engine = named(name, 0).await?;
         for (victim, len) in [0, 3].into_iter().flat_map(|victim| SIZES.map(|len| (victim, len))) {
             let first = (len + 10 * victim) as u64;
             let rank = Host::add().spawn("rank", move || {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
                 runtime.block_on(async {
-                    let cache =
-                        connect_as("one", 0, victim as u32).await.unwrap().with_timeout(100 * TIMEOUT);
+                    let cache = connect_as(name, 0, victim as u32).await.unwrap().with_timeout(100 * TIMEOUT);
                     drop(cache.put(parts(victim, first..first + 2, len)).await);
                 });
             });
@@ -332,7 +338,8 @@ fn erratic_ranks_never_mix_two_attempts() {
             };
             let (outcomes, ()) = tokio::join!(ranks, disturb);
             sleep(Duration::from_millis(20)).await;
-            let Ok(views) = try_join_all(engine.iter().map(|cache| cache.read("agent"))).await else {
+            let Ok(views) = try_join_all(request(engine).iter().map(|cache| cache.read("agent"))).await
+            else {
                 continue;
             };
             let has = |it| views.iter().enumerate().all(|(rank, view)| contents(view) == sent(it, rank));
@@ -382,7 +389,7 @@ fn the_sessions_policy_cools_a_host_with_several_ranks() {
 }
 
 #[test]
-fn ranks_share_a_stream_whichever_of_them_leaves_it() {
+fn ranks_share_a_stream_until_the_first_leaves_it() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(5).arg("--link-rate=20000000")).await;
         let (writers, len) = (engine(0).await?, SIZES[1]);
@@ -394,7 +401,13 @@ fn ranks_share_a_stream_whichever_of_them_leaves_it() {
         for leaver in 0..RANKS as usize {
             let read = async |(rank, cache): (_, &Cache)| {
                 let (mut stream, mut batches) = (cache.stream(keys(0..14), None)?, Vec::new());
-                while let Some(batch) = stream.next().await? {
+                let began = Instant::now();
+                while let Some(batch) = stream.next().await.transpose() {
+                    if leaver == 0 && !batches.is_empty() {
+                        ensure!(matches!(batch, Err(Error::Unavailable(_))) && began.elapsed() < TIMEOUT / 2);
+                        return Ok(());
+                    }
+                    let batch = batch?;
                     if rank == leaver {
                         ensure!(batch.arriving() > 0, "it has come in one batch");
                         return Ok(());
@@ -405,7 +418,7 @@ fn ranks_share_a_stream_whichever_of_them_leaves_it() {
                 ensure!(batches.last().unwrap().missed() == 2);
                 Ok(())
             };
-            let readers = engine(1 + leaver).await?;
+            let readers = request(&engine(1 + leaver).await?);
             try_join_all(readers.iter().enumerate().map(read)).await?;
             sim.rest(1).await;
             ensure!(sim.client(1 + leaver).status().await?.pins == 0);
@@ -418,17 +431,17 @@ fn ranks_share_a_stream_whichever_of_them_leaves_it() {
 fn two_engines_on_one_host_do_not_mix_their_puts() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(3)).await;
-        for (first, names) in [(0, ["one", "other"]), (10, ["", ""])] {
+        for (first, names) in [(0, [draw_engine_name(), draw_engine_name()]), (10, Default::default())] {
             let sent = |engine: usize, rank: usize| parts(engine << 4 | rank, first..first + 2, SIZES[0]);
             let put = async |(place, (engine, rank)): (u32, (usize, usize))| {
-                let cache = connect_as(names[engine], 0, rank as u32).await.unwrap();
+                let cache = connect_as(&names[engine], 0, rank as u32).await.unwrap();
                 sleep(TIMEOUT / 20 * place).await;
                 cache.put(sent(engine, rank)).await
             };
             let order = [(0, 0), (1, 1), (1, 0), (1, 2), (0, 3), (1, 3), (0, 1), (0, 2)];
             let (puts, are_named) = (join_all((0..).zip(order).map(put)).await, first == 0);
             ensure!(puts.iter().all(|it| it.is_ok() == are_named), "{puts:?}");
-            for (rank, cache) in engine(1).await?.iter().enumerate() {
+            for (rank, cache) in request(&engine(1).await?).iter().enumerate() {
                 let found = contents(&cache.resolve(&keys(first..first + 2)).await?);
                 let expected = if are_named { sent(1, rank) } else { Vec::new() };
                 ensure!(found == expected);
@@ -449,7 +462,7 @@ fn unnamed_engines_write_nothing_together_when_each_rank_comes_once() {
         for (host, have_written) in [false, true].into_iter().enumerate() {
             let mut engines = Vec::new();
             for at in [1, 2] {
-                let engine = engines.push_mut(engine(host).await?);
+                let engine = engines.push_mut(named("", host).await?);
                 ensure!(!have_written || put(engine, at, SIZES[0]).await.iter().all(Result::is_ok));
             }
             let mixed = [&engines[0][..2], &engines[1][2..]].concat();
@@ -469,26 +482,24 @@ fn unnamed_engines_write_nothing_together_when_each_rank_comes_once() {
 }
 
 #[test]
-fn a_long_view_is_shared_only_while_its_session_stays_the_same() {
+fn what_the_first_rank_has_passed_on_keeps_no_memory() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3)).await;
-        let (handles, len) = (open(&engine(0).await?, "agent").await?, SIZES[0]);
+        let (handles, len) = (open(&request(&engine(0).await?), "agent").await?, SIZES[0]);
         for at in 0..80 {
             all_stored(append(&handles, at..at + 1, len).await)?;
         }
-        let first = handles[0].resolve().await?;
-        let second = handles[1].stream(u32::MAX).next().await?.unwrap();
-        drop(first);
-        ensure!(contents(&handles[2].resolve_first(70).await?) == parts(2, 0..70, len));
+        drop(handles[0].resolve().await?);
+        let second = handles[1].resolve().await?;
 
         let replace = |(rank, handle)| Session::replace_from(handle, 79, parts(rank, 99..100, len));
         try_join_all(handles.iter().enumerate().map(replace)).await?;
-        let third = handles[2].resolve().await?;
-        ensure!(contents(&third) == [parts(2, 0..79, len), parts(2, 99..100, len)].concat());
-
         sim.cache(0).free("agent").await?;
-        ensure!(handles[3].resolve().await?.is_empty() && contents(&second) == parts(1, 0..80, len));
-        drop((second, third));
+        ensure!(contents(&second) == parts(1, 0..80, len));
+        drop(second);
+        sim.rest(2).await;
+        let late = handles[3].resolve().await?;
+        ensure!((late.len(), late.missed(), late.shed()) == (0, 80, false), "{late:?}");
         sim.rest(2).await;
         ensure!(sim.client(0).status().await?.used_bytes == 0);
         Ok(())
@@ -499,7 +510,7 @@ fn a_long_view_is_shared_only_while_its_session_stays_the_same() {
 fn ranks_find_a_long_prefix_on_a_host_that_has_never_seen_its_keys() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(3)).await;
-        let (writers, readers) = (engine(0).await?, engine(1).await?);
+        let (writers, readers) = (engine(0).await?, request(&engine(1).await?));
         try_join_all(writers.iter().enumerate().map(|(rank, it)| it.put(parts(rank, 0..8300, SIZES[0]))))
             .await?;
         let views = try_join_all(readers.iter().map(|cache| cache.resolve(keys(0..8400)))).await?;

@@ -292,7 +292,11 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             namespace = self._namespace_for(self._first_weights)
         pages = Pages(views)
         layer = Layer.from_options(
-            transfer.kv_connector_extra_config, rank=part.rank, ranks=part.ranks, engine=members[0].name
+            transfer.kv_connector_extra_config,
+            rank=part.rank,
+            ranks=part.ranks,
+            engine=members[0].name,
+            replica=rank % self._kv_cache_config.kv_tp_replicas > 0,
         )
         if weights:
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
@@ -302,7 +306,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
                 "shared cache until it restarts"
             )
             layer.close()
-        writes = transfer.is_kv_producer and rank % self._kv_cache_config.kv_tp_replicas == 0
+        writes = transfer.is_kv_producer
         own = members[rank % len(members)]
         alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
         peers = Peers(alike[0], (alike.index(own.name), len(alike)))

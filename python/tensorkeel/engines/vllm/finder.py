@@ -40,12 +40,18 @@ class Finder:
         self._layer.leave(self._namespace)
         return Finder(self._layer, namespace, self._groups, self._block_bytes)
 
-    def context(self, order: Find, writes: bool) -> Context:
-        """For one request."""
+    def context(self, order: Find, writes: bool, stage: str = "") -> Context:
+        """For one request, or for an earlier ``stage`` of it."""
         block_bytes = self._block_bytes[self._groups.full]
         namespace = tenants.namespace_of(order.tenant, self._namespace)
         return Context(
-            self._layer, namespace, block_bytes, order.session, writes=writes, fetches=order.may_fetch
+            self._layer,
+            namespace,
+            block_bytes,
+            order.session,
+            writes=writes,
+            fetches=order.may_fetch,
+            request=f"{order.ticket} {stage}",
         )
 
     def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:
@@ -99,7 +105,8 @@ class Finder:
 
     def _await_prefill(self, order: Find, ended: Event) -> Joined:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""
-        reader, keys = self.context(order, writes=False), order.keys[: order.usable][: order.prefilled]
+        reader = self.context(order, writes=False, stage="prefill")
+        keys = order.keys[: order.usable][: order.prefilled]
         blocks = Joined()
         deadline = time.monotonic() + self._layer.timeout
         while keys and self._layer.arena is not None:

@@ -56,7 +56,7 @@ class _Stay:
 class Worker:
     """Its queues need no bound: the scheduler limits finds, and each load or save occupies vLLM's pages.
 
-    One that does not write, because another rank has the same bytes, only reads sessions and confirms saves.
+    A replica, like a worker of an engine that never ``writes``, only reads sessions and confirms saves.
     """
 
     def __init__(
@@ -71,7 +71,8 @@ class Worker:
     ) -> None:
         self._peers = peers
         self._layer, self._groups, self._pages = layer, groups, pages
-        self._writes, self._has_same_processor = writes, has_same_processor
+        self._engine_writes, self._writes = writes, writes and not layer.is_replica
+        self._has_same_processor = has_same_processor
         self._finder = Finder(layer, namespace, groups, pages.block_bytes)
         self._stays: dict[int, _Stay] = {}
         self._finders = ThreadPoolExecutor(_MAX_THREADS, "tensorkeel-find")
@@ -154,7 +155,7 @@ class Worker:
     def _begin(self, find: Find, tell: Answer) -> None:
         finder = self._finder
         # Nothing of an adapter may be saved before its digest is known.
-        stay = _Stay(finder, finder.context(find, self._writes), is_shared=not find.lora)
+        stay = _Stay(finder, finder.context(find, self._engine_writes), is_shared=not find.lora)
         self._stays[find.ticket] = stay
         self._finders.submit(self._find, stay, find, stay.held, tell).add_done_callback(_log_failure)
 

@@ -146,15 +146,22 @@ impl Stored {
 
     async fn has_the_ranks_parts(&self, client: &Client) -> Result<()> {
         for Ranked { name, ranks, keys, put } in &self.expected.ranked {
-            for rank in 0..*ranks {
-                let cache = client.cache(NAMESPACE)?.for_rank_of("engine", rank, *ranks)?;
-                let found = |view: Blocks| Vec::from_iter(view.iter().map(|block| hex(block.data())));
-                let part = |key| self.expected.blocks[&format!("{key}-{rank}")].clone();
-                let (of_put, of_session) = (Vec::from_iter(put.iter().map(part)), keys.iter().map(part));
-                let is_found = async || Ok(found(cache.resolve(&as_keys(put)).await?) == of_put);
-                eventually("a rank finds its parts by their keys", is_found).await?;
-                assert_eq!(found(cache.read(name).await?), Vec::from_iter(of_session));
-            }
+            let found = |view: &Blocks| Vec::from_iter(view.iter().map(|block| hex(block.data())));
+            let parts = |keys: &[String]| {
+                let part = |rank, key| self.expected.blocks[&format!("{key}-{rank}")].clone();
+                Vec::from_iter((0..*ranks).map(|rank| Vec::from_iter(keys.iter().map(|key| part(rank, key)))))
+            };
+            let has_all = async || {
+                let (engine, mut views) = (tensorkeel_client::draw_engine_name(), Vec::new());
+                for rank in 0..*ranks {
+                    let cache =
+                        client.cache(NAMESPACE)?.for_rank_of(&engine, rank, *ranks)?.for_request("check")?;
+                    views.push((cache.resolve(&as_keys(put)).await?, cache.read(name).await?));
+                }
+                assert_eq!(Vec::from_iter(views.iter().map(|(_, listed)| found(listed))), parts(keys));
+                Ok(views.iter().map(|(by_keys, _)| found(by_keys)).eq(parts(put)))
+            };
+            eventually("the ranks find their parts by their keys", has_all).await?;
         }
         Ok(())
     }
