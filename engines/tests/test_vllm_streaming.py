@@ -22,7 +22,7 @@ def site(request):
     # Blocks arrive chunk by chunk, and these short prompts must have several.
     model, arguments = request.param, ["--spare-copies=never", "--chunk-size=512KiB"]
     rate = "3MiB" if model == TINY else "1536KiB"
-    watched = [*FLAGS, *connector("Watched", "faulty_connectors", timeout=100)]
+    watched = [*FLAGS, *connector("Watched", "faulty_connectors")]
     with (
         tk.LocalCluster(4, "512MiB", link_rate=rate, metadata_members=1, node_args=arguments) as cluster,
         running(

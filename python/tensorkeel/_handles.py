@@ -37,6 +37,14 @@ class CacheHandle:
         """
         return type(self)(self._native.for_request(str(name)))
 
+    def by_progress(self) -> Self:
+        """The same cache, whose streams are given up when they stall, and never for their length or a queue.
+
+        Each time that its timeout has passed, a stream goes on if the node has received bytes of any blocks
+        meanwhile. It then gives a batch, which may be empty. A fetch limit still ends it.
+        """
+        return type(self)(self._native.by_progress())
+
     # A limit bounds waits in overload: the longest call of `workday --load 2` took 4.5 s instead of 13.3. Off
     # because 11 to 15% were then missed instead of 2%, and the tail was no shorter
     # (journal/second-round-benchmarks.md). Set one for sessions whose waits must be bounded, and never for

@@ -79,7 +79,8 @@ impl Cache {
                 .cache(NAMESPACE)?
                 .for_rank_of(&engine, rank, clients.len() as u32)?
                 .for_any_ranks()
-                .checked_on_load())
+                .checked_on_load()
+                .by_progress())
         };
         (0..).zip(clients).map(cache).collect::<Result<_>>().map(Self)
     }

@@ -109,6 +109,15 @@ impl Cache {
         Self::new(self.client.with_fetch_limit(limit), self.namespace.clone())
     }
 
+    /// The same cache, whose streams are given up when they stall, and never for their length or a queue.
+    ///
+    /// Each time that its timeout has passed, a stream goes on if the node has received bytes of any blocks meanwhile. It then
+    /// gives a batch, which may be empty. A [limit](Self::with_fetch_limit) still ends it once computing would have been sooner.
+    #[must_use]
+    pub fn by_progress(&self) -> Self {
+        self.with_client(self.client.by_progress())
+    }
+
     /// The namespace.
     pub fn namespace(&self) -> &Namespace {
         &self.namespace

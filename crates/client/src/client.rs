@@ -32,6 +32,8 @@ pub struct Client {
     /// The deadline of the public call that this clone is a part of.
     call: Option<Deadline>,
     pub(crate) fetch_limit: Option<FetchLimit>,
+    /// The timeout bounds a stall of its streams, and not their whole fetch.
+    pub(crate) goes_by_progress: bool,
     pub(crate) part: Part,
     pub(crate) request_id: u64,
     /// Another process has its rank too, and that one looks and writes.
@@ -84,6 +86,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             call: None,
             fetch_limit: None,
+            goes_by_progress: false,
             part: Part::WHOLE,
             request_id: 0,
             is_replica: false,
@@ -127,6 +130,15 @@ impl Client {
 
     pub(crate) fn with_fetch_limit(&self, fetch_limit: Option<FetchLimit>) -> Self {
         Self { fetch_limit, ..self.clone() }
+    }
+
+    pub(crate) fn by_progress(&self) -> Self {
+        Self { goes_by_progress: true, ..self.clone() }
+    }
+
+    /// The timeout of a stream's next step, after one that has taken this long.
+    pub(crate) fn timeout_after(&self, waited: Duration) -> Duration {
+        if self.goes_by_progress { self.timeout } else { self.timeout.saturating_sub(waited) }
     }
 
     /// The same client for another rank, which is in no request yet.

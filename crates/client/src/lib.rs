@@ -35,6 +35,7 @@ mod operator;
 mod payload;
 mod pins;
 mod policies;
+mod progress;
 mod pruning;
 mod publish;
 mod search;

@@ -165,11 +165,14 @@ impl Lookup {
         self.step = owed.1.take_if(|_| next(&blocks).is_some());
         drop(owed);
         self.given += blocks.len();
-        self.client = self.client.with_timeout(self.client.timeout().saturating_sub(began.elapsed()));
+        self.client = self.client.with_timeout(self.client.timeout_after(began.elapsed()));
         Ok(Some((blocks, provenance)))
     }
 
     async fn take(&self, step: Step, deadline: Deadline) -> Result<(Blocks, Provenance)> {
+        // The first rank asks the node before it goes on, and one batch of its turn may take several steps.
+        let waits_longer = self.is_stream && self.client.goes_by_progress;
+        let deadline = if waits_longer { Deadline::after(deadline.timeout * 2) } else { deadline };
         let (connection, part) = (self.client.connection(deadline).await?, self.client.part);
         let request = JointRequest::Take { step, is_replica: self.client.is_replica }.by(part);
         // The first rank gets what has arrived just before its deadline, so the node must wait until the very end of ours.

@@ -110,6 +110,7 @@ impl Dispatcher {
                 self.store.memory().note_left(namespace);
                 Ok(Response::Done)
             }
+            Request::HasProgressed(within) => Ok(Response::HasProgressed(self.store.has_progressed(within))),
             Request::Admin(request) => self.admin.serve(request),
             Request::Inspect(request) => {
                 Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await?)))

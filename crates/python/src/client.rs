@@ -97,6 +97,10 @@ impl Cache {
         Ok(Self(Local::new(self.0.get()?.checked_on_load())))
     }
 
+    fn by_progress(&self) -> PyResult<Self> {
+        Ok(Self(Local::new(self.0.get()?.by_progress())))
+    }
+
     fn for_request(&self, name: &str) -> PyResult<Self> {
         Ok(Self(Local::new(self.0.get()?.for_request(name).or_raise()?)))
     }

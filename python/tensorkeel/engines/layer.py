@@ -111,7 +111,7 @@ class Layer:
         self._last_used = namespace
         try:
             cache = self._client.cache(namespace, **self._part)
-            return call(cache.with_fetch_limit(self._fetch_limit).checked_on_load())
+            return call(cache.with_fetch_limit(self._fetch_limit).by_progress().checked_on_load())
         except tk.Moved:
             return None  # The conversation has gone on elsewhere, which is no fault.
         except tk.Shed:

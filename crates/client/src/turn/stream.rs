@@ -93,14 +93,15 @@ impl TurnStream {
 
 impl OwnStream {
     async fn next(&mut self) -> Result<Option<Blocks>> {
-        let (began, left) = (Instant::now(), self.turn.cache.client.timeout());
+        let (began, client) = (Instant::now(), self.turn.cache.client.clone());
+        let left = || client.timeout_after(began.elapsed());
         let batch = match std::mem::replace(&mut self.source, Source::Ended) {
             Source::Session(mut stream) => {
                 let listed = match stream.next().await {
                     // The handle cannot count its blocks. The prompt can, and its keys find them too.
                     Err(Error::Moved(_)) => {
                         self.source = Source::Keys(self.stream_from(self.given)?, None);
-                        self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
+                        self.turn = self.turn.with_timeout(left());
                         return Box::pin(self.next()).await;
                     }
                     listed => listed?,
@@ -108,7 +109,7 @@ impl OwnStream {
                 let Some(listed) = listed else { return Ok(None) };
                 self.source = Source::Session(stream);
                 let part = self.agreeing_part(&listed)?;
-                let call = self.turn.with_timeout(left.saturating_sub(began.elapsed())).for_one_call();
+                let call = self.turn.with_timeout(left()).for_one_call();
                 match call.resolve_lost(&part, &self.keys, self.given + part.len()).await {
                     Some(lost) => {
                         let batch = part.cut(part.len(), 0, lost.len(), false);
@@ -123,7 +124,7 @@ impl OwnStream {
                 self.agreeing_part(&listed)?
             }
             Source::Keys(mut stream, last) => {
-                stream.set_timeout(left);
+                stream.set_timeout(left());
                 let found = match (stream.next().await, &last) {
                     // The session's own blocks may be what takes the room, and then no repeat would fare better.
                     (Err(Error::Full(_)), Some(last)) => {
@@ -139,7 +140,7 @@ impl OwnStream {
                 if last.is_some()
                     && found.arriving() == 0
                     && !found.shed()
-                    && let call = self.turn.with_timeout(left.saturating_sub(began.elapsed())).for_one_call()
+                    && let call = self.turn.with_timeout(left()).for_one_call()
                     && let Some(more) = call.resolve_in_others(&self.keys, self.given + found.len()).await
                 {
                     if found.is_empty() {
@@ -157,7 +158,7 @@ impl OwnStream {
             Source::Other(more) => self.by_keys(&more),
             Source::Ended => return Ok(None),
         };
-        self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
+        self.turn = self.turn.with_timeout(left());
         self.given += batch.len();
         self.turn.note_end(&self.keys, self.given);
         Ok(Some(batch))

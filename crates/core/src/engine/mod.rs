@@ -22,6 +22,7 @@ mod watch;
 mod weights;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -162,6 +163,8 @@ pub enum Request {
     LongSearch(Box<LongSearch>),
     /// Ends the call with this id, if it [can be cancelled](Self::is_cancellable). That is answered, and this is not.
     Cancel(u64),
+    /// Whether bytes of any chunk have reached the node within this time. Answered by [`Response::HasProgressed`].
+    HasProgressed(Duration),
 }
 
 impl Request {
@@ -183,6 +186,7 @@ impl Request {
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
                 | Self::Leave(_)
+                | Self::HasProgressed(_)
                 | Self::Weights(
                     WeightsRequest::Open(_)
                         | WeightsRequest::OpenUpcoming(_)
@@ -306,6 +310,8 @@ pub enum Response {
     Overlap(Overlap),
     /// What the first rank has found, pinned for the caller.
     Taken(View, Provenance),
+    /// Whether the node's fetches are moving.
+    HasProgressed(bool),
 }
 
 /// New blocks on their way from an engine.
@@ -351,7 +357,7 @@ pub enum Payload {
 }
 
 /// Consecutive blocks in shared memory, pinned until [`Request::Release`] or the engine's death.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// Names the pin.
     pub pin: PinId,
@@ -390,7 +396,7 @@ pub struct Span {
 pub struct DraftId(pub u64);
 
 /// Names a pin within one connection.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PinId(pub u64);
 
 impl PinId {

@@ -163,6 +163,11 @@ impl Store {
         self.promises.time_to_fetch(more_bytes)
     }
 
+    /// Whether bytes of any chunk have arrived `within` this time.
+    pub(crate) fn has_progressed(&self, within: Duration) -> bool {
+        self.promises.has_progressed(within)
+    }
+
     /// Whether a chunk is on its way.
     pub(crate) fn is_fetching(&self, chunk: ChunkId) -> bool {
         self.promises.is_pending(chunk)

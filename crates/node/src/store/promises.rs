@@ -3,7 +3,7 @@
 //! Peers' memory is tried first. The drives are tried once every peer lacks the chunk, or as soon as all that are left
 //! are late, so no turn waits for a silent peer to be given up. A chunk is missing only when both tiers have failed.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::shedding::{Absent, Backlog, FetchId};
 use tensorkeel_transport::{Began, Urgency};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::arrival::{Arrival, FetchError, Promise};
 use super::incoming::IncomingChunk;
@@ -31,6 +32,8 @@ pub(super) struct Promises {
     /// The chunks that the disk tier has yet to hear of.
     for_disk: RefCell<Vec<ChunkRef>>,
     has_some_for_disk: Notify,
+    /// When bytes of any last came.
+    last_arrival: Cell<Option<Instant>>,
 }
 
 struct Pending {
@@ -56,9 +59,9 @@ enum DiskRead {
 
 impl Promises {
     pub(super) fn new(memory: Rc<Memory>, link_bytes_per_s: Option<u64>) -> Rc<Self> {
-        let (pending, for_disk, has_some_for_disk) = Default::default();
+        let (pending, for_disk, has_some_for_disk, last_arrival) = Default::default();
         let backlog = RefCell::new(Backlog::new(link_bytes_per_s));
-        Rc::new(Self { memory, pending, backlog, for_disk, has_some_for_disk })
+        Rc::new(Self { memory, pending, backlog, for_disk, has_some_for_disk, last_arrival })
     }
 
     /// See [`Backlog::admit`]. Each chunk comes with the blocks that it saves.
@@ -133,6 +136,15 @@ impl Promises {
         chunks.filter_map(|chunk| Some(self.pending.borrow().get(&chunk)?.began)).min()?
     }
 
+    /// Bytes have come. Transfers share the link, so it may be long before any of their chunks is whole.
+    pub(super) fn note_progress(&self) {
+        self.last_arrival.set(Some(Instant::now()));
+    }
+
+    pub(super) fn has_progressed(&self, within: Duration) -> bool {
+        self.last_arrival.get().is_some_and(|at| at.elapsed() < within)
+    }
+
     /// Whether a chunk is on its way.
     pub(super) fn is_pending(&self, chunk: ChunkId) -> bool {
         self.pending.borrow().contains_key(&chunk)
@@ -186,6 +198,9 @@ impl Promises {
                 .is_some_and(|it| it.disks == DiskRead::Trying && !it.peers_may_have)
         {
             self.memory.note_read_back(arrived.bytes());
+        }
+        if result.is_ok() {
+            self.note_progress();
         }
         if let Some(promise) = self.remove(chunk) {
             // An engine may have written the same chunk here in the meantime.

@@ -29,6 +29,7 @@ mod overload;
 mod overview;
 mod packing;
 mod parity;
+mod progress;
 mod puts;
 mod rank_outcomes;
 mod rank_versions;

@@ -206,6 +206,7 @@ impl Reader {
     }
 
     async fn tick_while_busy(self: Rc<Self>) {
+        let mut earlier_bytes = 0;
         while !self.plan.borrow().is_idle() {
             sleep(TICK).await;
             let chunks: Vec<_> = self.plan.borrow().wanted().map(|(chunk, _)| chunk).collect();
@@ -216,6 +217,11 @@ impl Reader {
             for (id, (_, arrived)) in &*self.pulls.borrow() {
                 self.plan.borrow_mut().progressed(*id, arrived.fragments.load(Relaxed));
                 self.plan.borrow_mut().holder_has_read(*id, arrived.bytes.load(Relaxed) as u64);
+            }
+            let bytes: usize =
+                self.pulls.borrow().values().map(|(_, arrived)| arrived.bytes.load(Relaxed)).sum();
+            if std::mem::replace(&mut earlier_bytes, bytes) < bytes {
+                self.promises.note_progress();
             }
             self.plan.borrow_mut().tick();
             self.act();

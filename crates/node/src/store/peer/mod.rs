@@ -415,6 +415,7 @@ impl Fetcher {
         }
         for (&id, _) in self.transfers.borrow().iter().filter(|(_, handle)| handle.has_moved()) {
             plan.progressed(id);
+            self.promises.note_progress();
         }
         plan.tick(Instant::now(), |source| self.links.pulse(source));
         if let Some(directory) = self.directory.get() {
