@@ -341,6 +341,12 @@ impl Sim {
         self.strike(host, &format!("stalls for up to {max_stall:?}"), false).starve(max_stall);
     }
 
+    /// The host's packets wait in one queue, which takes so long for each. Zero ends that.
+    pub fn set_packet_time(&self, host: usize, time: Duration) {
+        self.strike(host, &format!("takes {time:?} for each packet"), false);
+        self.host(host).set_packet_time(time);
+    }
+
     /// Sets what is wrong with one of a host's drives for the cache.
     pub fn set_drive(&self, host: usize, drive: usize, fault: Option<DriveFault>) {
         self.strike(host, &format!("has drive {drive} with {fault:?}"), false);
@@ -458,10 +464,11 @@ impl Sim {
         let wakeups =
             || self.machines.lock().iter().flat_map(|it| &it.lives).map(|life| life.wakeups()).sum::<u64>();
         let hosts = self.running();
-        let (before, woken) = (figures(&hosts).await, wakeups());
+        let (before, woken, dialled) = (figures(&hosts).await, wakeups(), kernel::dials());
         self.sent.lock().clear();
         meanwhile.await;
-        let mut work = Work { sent: self.sent.lock().clone(), wakeups: wakeups() - woken, ..Work::default() };
+        let (wakeups, dials) = (wakeups() - woken, kernel::dials() - dialled);
+        let mut work = Work { sent: self.sent.lock().clone(), wakeups, dials, ..Work::default() };
         for (before, after) in before.into_iter().zip(figures(&hosts).await).filter_map(|(a, b)| a.zip(b)) {
             work.commits += after.0.saturating_sub(before.0);
             work.disk_written_bytes += after.1.saturating_sub(before.1);

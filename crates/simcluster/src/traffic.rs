@@ -32,6 +32,8 @@ pub struct Work {
     pub disk_written_bytes: u64,
     /// How often a node's thread was given a processor.
     pub wakeups: u64,
+    /// TCP connections that were attempted.
+    pub dials: u64,
 }
 
 impl Work {
@@ -49,8 +51,8 @@ impl fmt::Display for Work {
         }
         write!(
             f,
-            "{} commits, {} bytes to drives, {} wake-ups",
-            self.commits, self.disk_written_bytes, self.wakeups
+            "{} commits, {} bytes to drives, {} wake-ups, {} dials",
+            self.commits, self.disk_written_bytes, self.wakeups, self.dials
         )
     }
 }

@@ -47,6 +47,11 @@ pub fn heal_network() {
     with_kernel(|kernel| kernel.network.faults.clear());
 }
 
+/// How many TCP connections have been attempted so far.
+pub fn dials() -> u64 {
+    with_kernel(|kernel| kernel.network.dials)
+}
+
 /// Shows `tap` all that is sent from now on.
 pub fn set_tap(tap: impl Tap + 'static) {
     with_kernel(|kernel| kernel.network.tap = Some(Box::new(tap)));
@@ -114,6 +119,11 @@ impl Host {
     /// Puts its wall clock so many seconds ahead, or behind.
     pub fn set_clock(self, offset_s: i64) {
         with_kernel(|kernel| kernel.network.hosts[self.0].clock_offset_s = offset_s);
+    }
+
+    /// Has all packets to and from it wait in one queue, which drops none and takes so long for each. Zero ends that.
+    pub fn set_packet_time(self, time: Duration) {
+        with_kernel(|kernel| kernel.network.hosts[self.0].packet_time = time.as_nanos() as Time);
     }
 
     /// Sets what is wrong with the way from here to `other`.

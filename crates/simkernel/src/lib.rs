@@ -24,7 +24,7 @@ mod sockets;
 mod syscalls;
 mod user;
 
-pub use control::{Drive, Host, Process, elapsed, exit, heal_network, seed, set_tap};
+pub use control::{Drive, Host, Process, dials, elapsed, exit, heal_network, seed, set_tap};
 pub use drives::DriveFault;
 pub use kernel::Exit;
 pub use launch::{Run, run};

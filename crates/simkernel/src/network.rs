@@ -51,9 +51,13 @@ pub(crate) struct Segment {
     bytes: Vec<u8>,
 }
 
+#[derive(Default)]
 pub(crate) struct Machine {
     pub(crate) is_on: bool,
     sending_until: Time,
+    /// What each packet to or from it takes of its one queue, and when that is empty.
+    pub(crate) packet_time: Time,
+    queued_until: Time,
     pub(crate) clock_offset_s: i64,
 }
 
@@ -63,12 +67,13 @@ pub(crate) struct Network {
     pub(crate) faults: BTreeMap<(usize, usize), LinkFault>,
     pub(crate) listeners: BTreeMap<Name, Id>,
     pub(crate) tap: Option<Box<dyn Tap>>,
+    pub(crate) dials: u64,
     ports: u16,
 }
 
 impl Network {
     pub(crate) fn add_host(&mut self) -> usize {
-        self.hosts.push(Machine { is_on: true, sending_until: 0, clock_offset_s: 0 });
+        self.hosts.push(Machine { is_on: true, ..Machine::default() });
         self.hosts.len() - 1
     }
 
@@ -101,6 +106,16 @@ impl Kernel {
         }
     }
 
+    /// How long so many packets wait in the queues of the two hosts.
+    fn queueing(&mut self, ends: [usize; 2], packets: usize) -> Time {
+        let wait = |end: usize| {
+            let Machine { packet_time, queued_until, .. } = &mut self.network.hosts[end];
+            *queued_until = self.now.max(*queued_until) + *packet_time * packets as Time;
+            *queued_until - self.now
+        };
+        ends.map(wait).into_iter().max().unwrap_or(0)
+    }
+
     fn transmit_at(&mut self, id: Id, time: Time) {
         if !std::mem::replace(&mut self.socket(id).is_scheduled, true) {
             self.at(time, Event::Transmit(id));
@@ -117,7 +132,8 @@ impl Kernel {
         }
         (socket.state, socket.peer_host) = (State::Connecting, to);
         socket.local = Name::Inet(SocketAddrV4::new(Network::address_of(from), port));
-        let round_trip = self.latency(from, to) + self.latency(to, from);
+        let round_trip = self.latency(from, to) + self.latency(to, from) + self.queueing([from, to], 3);
+        self.network.dials += 1;
         self.transmit_at(id, self.now + round_trip);
         Ok(())
     }
@@ -164,6 +180,8 @@ impl Kernel {
         *sending_until =
             self.now.max(*sending_until) + bytes.len() as u64 * MICROSECOND / BYTES_PER_MICROSECOND;
         let due = *sending_until + self.latency(host, peer_host);
+        // One more is the acknowledgement.
+        let due = due + self.queueing([host, peer_host], bytes.len().div_ceil(SEGMENT_BYTES) + 1);
         let socket = self.socket(id);
         socket.unsent_bytes += bytes.len();
         socket.unsent.push_back(Segment { due, bytes });

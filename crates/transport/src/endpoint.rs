@@ -1,13 +1,14 @@
 //! What a node's links and streams share, across threads.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey, Protocol, Protocols};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::packing::PackingRule;
 use crate::rails::Rails;
@@ -30,7 +31,11 @@ pub(crate) struct Endpoint {
     addresses: RwLock<HashMap<NodeKey, Contact>>,
     /// The helper of each link that has one.
     relays: RwLock<HashMap<NodeId, NodeId>>,
+    /// The links answer these, on the control thread.
+    pub(crate) helper_requests: OnceLock<mpsc::UnboundedSender<HelperRequest>>,
 }
+
+type HelperRequest = (NodeId, oneshot::Sender<Option<NodeId>>);
 
 /// A node's latest life, its address unless it has left the cluster, and the version to speak there.
 type Contact = (Incarnation, Option<Arc<str>>, Protocol);
@@ -72,6 +77,7 @@ impl Endpoint {
             partition: RwLock::default(),
             addresses: RwLock::default(),
             relays: RwLock::default(),
+            helper_requests: OnceLock::new(),
         }
     }
 
@@ -127,6 +133,19 @@ impl Endpoint {
         let others = || known.iter().copied().filter(|&id| id.key != node.key && fit(id));
         let distance = |id: &NodeId| id.key.0.wrapping_sub(node.key.0);
         others().min_by_key(distance).into_iter().chain(others().max_by_key(distance)).collect()
+    }
+
+    /// How many places this node comes after `node` on the ring.
+    pub(crate) fn steps_from(&self, node: NodeId) -> usize {
+        let distance = |id: NodeId| id.key.0.wrapping_sub(node.key.0);
+        self.others().into_iter().filter(|&id| distance(id) < distance(self.id)).count()
+    }
+
+    /// A member that has lately reached `peer` without delay.
+    pub(crate) async fn find_helper(&self, peer: NodeId) -> Option<NodeId> {
+        let (reply, helper) = oneshot::channel();
+        self.helper_requests.get()?.send((peer, reply)).ok()?;
+        helper.await.ok()?
     }
 
     pub(crate) fn via(&self, peer: NodeId) -> Option<NodeId> {

@@ -4,7 +4,6 @@
 //! through it as they would directly, so it changes nothing about order or loss, and TLS runs from end to end.
 //! A helper never uses a relay itself, and never passes on a refusal: that would be hearsay of a death.
 
-use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
@@ -12,14 +11,12 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
-use futures::future::select_ok;
 use socket2::SockRef;
 use tensorkeel_core::{NodeId, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tracing::debug;
 
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
@@ -29,8 +26,8 @@ use crate::{Urgency, socket};
 
 /// No progress for this long is a stall. TCP repairs a single loss sooner, and a fetch gives up later.
 pub(crate) const STALL: Duration = Duration::from_millis(240);
-/// How long each helper has before the next is asked too.
-const HEAD_START: Duration = Duration::from_millis(40);
+/// How long news of a death waits for helpers that say nothing. It is well within a lease.
+const SECOND_OPINION: Duration = Duration::from_millis(STALL.as_millis() as u64 / 2);
 /// How long a helper has to reach the callee. It allows for one lost SYN.
 const TIMEOUT: Duration = Duration::from_millis(1500);
 /// The ends cannot see a leg fail beyond the helper, so it hangs up on them soon. It allows for one lost probe.
@@ -40,35 +37,68 @@ const MAX_CARRIED: usize = 128;
 const PIECE_BYTES: usize = 64 << 10;
 const STACK_BYTES: usize = 128 << 10;
 
-/// A connection that leads to `to`, and the first of `helpers` that could make one.
-pub(crate) async fn through_any(
-    endpoint: &Endpoint,
-    handshakes: &Handshakes,
-    helpers: impl IntoIterator<Item = NodeId>,
-    to: NodeId,
-) -> io::Result<(TcpStream, NodeId)> {
-    let mut asked = BTreeSet::new();
-    let helpers = helpers.into_iter().filter(|&helper| asked.insert(helper));
-    let attempt = |(rank, helper): (u32, _)| {
-        Box::pin(async move {
-            sleep(HEAD_START * rank).await;
-            through(endpoint, handshakes, helper, to).await.map(|socket| (socket, helper))
-        })
-    };
-    let attempts: Vec<_> = (0..).zip(helpers).map(attempt).collect();
-    if attempts.is_empty() {
-        return Err(io::ErrorKind::HostUnreachable.into());
-    }
-    let found = select_ok(attempts).await.map(|(found, _)| found);
-    found.inspect_err(|error| debug!(peer = ?to, %error, "found no helper"))
+/// A connection on which nothing has been said yet.
+pub(crate) struct Path {
+    pub(crate) socket: TcpStream,
+    pub(crate) via: Option<NodeId>,
 }
 
-async fn through(
+/// Connects to `to` at `address`, or through a helper if that has not worked by the end of its `head_start`.
+///
+/// A dead peer refuses, but so may a firewall. A refusal therefore stands only if no helper gets further.
+/// Until the connection `is_awaited` no helper is asked, and no failure passes for a refusal.
+pub(crate) async fn connect(
+    endpoint: &Endpoint,
+    handshakes: &Handshakes,
+    to: NodeId,
+    address: &str,
+    head_start: Duration,
+    is_awaited: impl Fn() -> bool,
+) -> io::Result<Path> {
+    let around = || Box::pin(around(endpoint, handshakes, to));
+    let detour = async {
+        sleep(head_start).await;
+        loop {
+            if is_awaited()
+                && let Ok(path) = around().await
+            {
+                break path;
+            }
+            sleep(STALL).await;
+        }
+    };
+    let error = tokio::select! {
+        biased;
+        direct = socket::connect(address) => match direct {
+            Ok(socket) => return Ok(Path { socket, via: None }),
+            Err(error) => error,
+        },
+        path = detour => return Ok(path),
+    };
+    match error.kind() {
+        _ if !is_awaited() => Err(io::Error::other(error.to_string())),
+        io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => around().await,
+        io::ErrorKind::ConnectionRefused => {
+            let patience = if endpoint.via(to).is_some() { 2 * STALL } else { SECOND_OPINION };
+            timeout(patience, around()).await.ok().and_then(Result::ok).ok_or(error)
+        }
+        _ => Err(error),
+    }
+}
+
+/// Connects to `to` through a helper that vouches for it.
+pub(crate) async fn around(endpoint: &Endpoint, handshakes: &Handshakes, to: NodeId) -> io::Result<Path> {
+    let helper = endpoint.find_helper(to).await.ok_or(io::ErrorKind::HostUnreachable)?;
+    through(endpoint, handshakes, helper, to).await
+}
+
+/// The same through this one.
+pub(crate) async fn through(
     endpoint: &Endpoint,
     handshakes: &Handshakes,
     helper: NodeId,
     to: NodeId,
-) -> io::Result<TcpStream> {
+) -> io::Result<Path> {
     let ask = async {
         let mut socket = reach(endpoint, helper).await?;
         let hello = Hello::encode(endpoint, helper, Purpose::Relay(to));
@@ -86,7 +116,7 @@ async fn through(
             }
         };
         frame::decode::<Answer>(&answer).map_err(invalid_data)??;
-        check_uncut(endpoint, helper).map(|()| socket)
+        check_uncut(endpoint, helper).map(|()| Path { socket, via: Some(helper) })
     };
     // Whatever the helper's failure is, it says nothing about `to`.
     timeout(TIMEOUT, ask).await?.map_err(|error: io::Error| io::Error::other(error.to_string()))

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use tensorkeel_core::{NodeId, frame};
+use tensorkeel_core::frame;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
@@ -22,6 +22,7 @@ use super::peer::Peer;
 use super::{Down, Links, MAX_MESSAGE_BYTES};
 use crate::endpoint::Whereabouts;
 use crate::handshake::{self, Answer, Hello, Purpose, Serial, invalid_data};
+use crate::relay::Path;
 use crate::socket::CONNECT_TIMEOUT;
 use crate::tls::{Tls, withdrawn};
 
@@ -42,12 +43,6 @@ pub(super) struct Connection {
     unfinished_frame: Vec<u8>,
     read_pause: Pause,
     write_pause: Pause,
-}
-
-/// A connection on which nothing has been said yet.
-pub(super) struct Path {
-    pub(super) socket: TcpStream,
-    pub(super) via: Option<NodeId>,
 }
 
 impl Connection {
@@ -161,7 +156,6 @@ impl Connection {
         let socket = Rc::new(RefCell::new(socket));
         if self.sends {
             self.peer.set_socket(&socket);
-            self.links.watch_route(&self.peer);
         }
         spawn_local(poll_fn(move |cx| match self.advance(&mut socket.borrow_mut(), cx) {
             Ok(()) => Poll::Pending,

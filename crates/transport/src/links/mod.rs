@@ -7,10 +7,11 @@
 //!
 //! An idle link has no buffer and no timer. Finding out that a peer has gone quiet is up to the caller.
 //! So the end that gives a link up dials again until the other knows, which would otherwise never learn what it has missed.
-//! A link that the network will not carry goes through a third member: see `routes`.
+//! A link that the network will not carry goes through a third member: see `routes` and `helpers`.
 //! With TLS, a busy node makes its links ahead of need: see `mesh`.
 
 mod connection;
+mod helpers;
 mod mesh;
 mod peer;
 mod rejections;
@@ -34,13 +35,14 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::{debug, error, warn};
 
-use self::connection::{Connection, Path};
+use self::connection::Connection;
 use self::peer::Peer;
 use self::rejections::Rejection;
 use self::routes::Routes;
 use crate::counts::SentMessages;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Serial};
+use crate::relay::Path;
 use crate::tls::{Handshakes, Tls};
 
 /// The longest message. It is also how much may wait for one peer before its link is reset.
@@ -184,7 +186,8 @@ impl Links {
             handshakes: Handshakes::default(),
         });
         spawn_local(links.clone().run_deferred());
-        links.start_routing();
+        spawn_local(links.clone().sweep());
+        links.start_helping();
         links
     }
 

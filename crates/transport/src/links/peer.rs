@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeId, Protocol};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
+use super::helpers::{Pings, Search};
 use crate::handshake::Serial;
 use crate::socket;
 
@@ -55,15 +57,16 @@ struct Queue {
 pub(super) struct Route {
     /// The helper of the connection that sends, or that last did.
     pub(super) via: Cell<Option<NodeId>>,
-    /// The helper's pulse when the watch began.
-    pub(super) helper_pulse: Cell<u32>,
+    /// The peer's, as of the last sweep that looked.
+    pub(super) partial_pulse: Cell<u32>,
     pub(super) stuck_sweeps: Cell<u8>,
     pub(super) watched: Cell<bool>,
     pub(super) searching: Cell<bool>,
     pub(super) returning: Cell<bool>,
-    /// How often helpers have been asked about a refusal, since the peer last accepted or made a connection.
-    pub(super) refusals: Cell<u8>,
-    pub(super) doubting: Cell<bool>,
+    /// Until when the latest detour is kept, and how long that is in all.
+    pub(super) hold: Cell<Option<(Instant, Duration)>>,
+    pub(super) search: Search,
+    pub(super) pings: Pings,
     /// This end has closed the link, and the peer may still take it for whole.
     pub(super) is_half_open: Cell<bool>,
     pub(super) redialling: Cell<bool>,
@@ -122,6 +125,11 @@ impl Peer {
         self.sending.get()
     }
 
+    /// Whether it is still being made.
+    pub(super) fn is_dialling(&self) -> bool {
+        self.can_send() && self.socket.borrow().strong_count() == 0
+    }
+
     /// Notes that one will, with `greeting` ahead of the messages.
     pub(super) fn start_sending(&self, greeting: Vec<u8>) {
         self.sending.set(true);
@@ -144,7 +152,6 @@ impl Peer {
 
     pub(super) fn start_receiving(&self, serial: Serial) {
         self.receiving.set(true);
-        self.route.refusals.set(0);
         self.route.is_half_open.set(false);
         self.newest_inbound.set(serial);
     }

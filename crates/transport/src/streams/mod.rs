@@ -13,15 +13,18 @@ mod stream;
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{NodeId, NodeKey};
+use tokio::runtime::Builder;
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use self::framed::Framed;
@@ -32,7 +35,7 @@ pub use self::stream::{Canceller, Stream};
 use self::stream::{DEFAULT_TIMEOUT, Layers};
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::rails::{Ends, Rail, Tenancy};
-use crate::relay::{self, STALL};
+use crate::relay::{self, Path, STALL};
 use crate::socket::{self, CONNECT_TIMEOUT};
 use crate::tls::{Handshakes, Tls};
 use crate::{Urgency, Workers};
@@ -221,9 +224,8 @@ impl Streams {
         if !endpoint.rails.has_first_stalled(Instant::now(), to) {
             return None;
         }
-        let (socket, via) =
-            self.connect_somehow(to, None, None, &[to, endpoint.id], timeout.min(STALL)).ok()?;
-        Stream::call(endpoint.clone(), endpoint.rails.first().clone(), to, via, service, socket).ok()
+        let handshakes = Handshakes::default();
+        self.call(to, service, timeout.min(STALL), relay::around(endpoint, &handshakes, to)).ok()
     }
 
     fn dial(
@@ -233,68 +235,45 @@ impl Streams {
         service: Service,
         timeout: Duration,
     ) -> io::Result<Stream> {
-        let (endpoint, may_relay) = (&self.0.endpoint, service.may_relay());
-        let rail = endpoint.rails.first().clone();
+        let (endpoint, handshakes) = (&self.0.endpoint, &Handshakes::default());
         let address = match endpoint.locate(to) {
             Whereabouts::At(address) => address,
             Whereabouts::Unknown => return Err(io::Error::other(format!("{to:?} has no known address"))),
             Whereabouts::Superseded => return Err(io::ErrorKind::ConnectionRefused.into()),
         };
-        if via.is_none() {
-            match self.connect_directly(to, &address, if may_relay { STALL } else { timeout }) {
-                Ok(socket) => return Stream::call(endpoint.clone(), rail, to, None, service, socket),
-                Err(error) if may_relay && error.kind() == io::ErrorKind::TimedOut => {}
-                // A firewall may refuse too. Mostly the peer is dead, so few are asked and not for long.
-                Err(error) if may_relay && error.kind() == io::ErrorKind::ConnectionRefused => {
-                    let around =
-                        self.connect_somehow(to, Some(&address), None, &[to], timeout.min(2 * STALL));
-                    let (socket, via) = around.map_err(|_| error)?;
-                    return Stream::call(endpoint.clone(), rail, to, via, service, socket);
+        let path = async {
+            match via {
+                Some(helper) => tokio::select! {
+                    Ok(path) = relay::through(endpoint, handshakes, helper, to) => Ok(path),
+                    Ok(path) = sleep(STALL).then(|()| relay::around(endpoint, handshakes, to)) => Ok(path),
+                    else => Err(io::ErrorKind::TimedOut.into()),
+                },
+                None if service.may_relay() => {
+                    relay::connect(endpoint, handshakes, to, &address, STALL, || true).await
                 }
-                Err(error) => return Err(error),
-            }
-        }
-        let direct = via.is_none().then_some(&*address);
-        let (socket, via) =
-            self.connect_somehow(to, direct, via, &[to, endpoint.id], timeout.saturating_sub(STALL))?;
-        Stream::call(endpoint.clone(), rail, to, via, service, socket)
-    }
-
-    fn connect_directly(&self, to: NodeId, address: &str, timeout: Duration) -> io::Result<TcpStream> {
-        let mut failure = None;
-        for address in address.to_socket_addrs()? {
-            match connect_to(address, timeout) {
-                Ok(socket) => return Ok(socket),
-                // No refusal would come back through a partition.
-                Err(_) if self.0.endpoint.is_cut_from(to) => return Err(io::ErrorKind::TimedOut.into()),
-                Err(error) => failure = socket::worse(failure, error),
-            }
-        }
-        Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
-    }
-
-    /// Races the `direct` address, if given, against the link's helper, if it has one, and the neighbours of `ends`.
-    fn connect_somehow(
-        &self,
-        to: NodeId,
-        direct: Option<&str>,
-        via: Option<NodeId>,
-        ends: &[NodeId],
-        timeout: Duration,
-    ) -> io::Result<(TcpStream, Option<NodeId>)> {
-        let (endpoint, handshakes) = (&self.0.endpoint, Handshakes::default());
-        let near = ends.iter().flat_map(|&end| endpoint.neighbours(end, |id| id != to));
-        let race = async {
-            tokio::select! {
-                Some(socket) = async { socket::connect(direct?).await.ok() } => Ok((socket, None)),
-                Ok((socket, helper)) = relay::through_any(endpoint, &handshakes, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
-                else => Err(io::Error::from(io::ErrorKind::TimedOut)),
+                None => socket::connect(&address).await.map(|socket| Path { socket, via: None }),
             }
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (socket, via) = runtime.block_on(async { tokio::time::timeout(timeout, race).await })??;
-        let socket = socket.into_std()?;
-        socket.set_nonblocking(false).map(|()| (socket, via))
+        // No refusal would come back through a partition.
+        let hide = |error| if endpoint.is_cut_from(to) { io::ErrorKind::TimedOut.into() } else { error };
+        self.call(to, service, timeout, path).map_err(hide)
+    }
+
+    /// Begins a stream on `path`, which this thread waits for.
+    fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        timeout: Duration,
+        path: impl Future<Output = io::Result<Path>>,
+    ) -> io::Result<Stream> {
+        let (endpoint, runtime) = (&self.0.endpoint, Builder::new_current_thread().enable_all().build()?);
+        let (socket, via) = runtime.block_on(async {
+            let Path { socket, via } = tokio::time::timeout(timeout, path).await??;
+            socket.into_std().map(|socket| (socket, via))
+        })?;
+        socket.set_nonblocking(false)?;
+        Stream::call(endpoint.clone(), endpoint.rails.first().clone(), to, via, service, socket)
     }
 
     /// Puts a stream in the pool. Call it only between exchanges; to close a stream, drop it.
@@ -374,12 +353,6 @@ impl Streams {
         let index = pool.iter().rposition(|(_, stream)| suits(stream))?;
         pool.remove(index).map(|(_, stream)| stream)
     }
-}
-
-fn connect_to(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
-    let socket = socket::open_to(address)?;
-    socket.connect_timeout(&address.into(), timeout)?;
-    Ok(socket.into())
 }
 
 #[cfg(test)]
