@@ -19,7 +19,7 @@ use tokio::time::{Sleep, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
 use super::peer::Peer;
-use super::{Down, Links, MAX_MESSAGE_BYTES};
+use super::{Down, Links, MAX_MESSAGE_BYTES, TIME_SLICE};
 use crate::endpoint::Whereabouts;
 use crate::handshake::{self, Answer, Hello, Purpose, Serial, invalid_data};
 use crate::relay::Path;
@@ -40,7 +40,8 @@ pub(super) struct Connection {
     sends: bool,
     relayed: bool,
     awaits_answer: bool,
-    unfinished_frame: Vec<u8>,
+    /// What has been read and not delivered. It begins with a whole frame only if the time slice has ended first.
+    unread: Vec<u8>,
     read_pause: Pause,
     write_pause: Pause,
 }
@@ -104,7 +105,7 @@ impl Connection {
             sends,
             relayed: false,
             awaits_answer: false,
-            unfinished_frame: Vec::new(),
+            unread: Vec::new(),
             read_pause: Pause(None),
             write_pause: Pause(None),
         }
@@ -166,15 +167,20 @@ impl Connection {
         }));
     }
 
-    /// Does all that can be done now. Reading comes first, so that replies leave in the same wake-up.
+    /// Does what can be done within a time slice each way. Reading comes first, so that replies leave in the same wake-up.
     fn advance(&mut self, socket: &mut TcpStream, cx: &mut Context) -> io::Result<()> {
         self.check_current()?;
         if self.tls.as_ref().is_some_and(|tls| tls.is_withdrawn()) {
             return Err(withdrawn());
         }
-        while self.poll_read(socket, cx)?.is_ready() {}
+        let slice_end = Instant::now() + TIME_SLICE;
+        while self.poll_read(socket, cx, slice_end)?.is_ready() {
+            self.read_pause.yield_after(slice_end);
+        }
         self.watch(cx)?;
-        while self.has_unsent() && self.poll_write(socket, cx)?.is_ready() {}
+        while self.has_unsent() && self.poll_write(socket, cx)?.is_ready() {
+            self.write_pause.yield_after(slice_end + TIME_SLICE);
+        }
         Ok(())
     }
 
@@ -183,16 +189,24 @@ impl Connection {
             || self.tls.as_ref().is_some_and(|tls| !tls.unsent().is_empty())
     }
 
-    fn poll_read(&mut self, socket: &mut TcpStream, cx: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_read(
+        &mut self,
+        socket: &mut TcpStream,
+        cx: &mut Context,
+        slice_end: Instant,
+    ) -> Poll<io::Result<()>> {
         ready!(self.read_pause.poll(cx));
         let links = self.links.clone();
         let mut shared = links.read_buffer.borrow_mut();
         let limit = shared.len().min(links.endpoint.rails.first().inbound.piece_bytes());
         let mut buffer = ReadBuf::uninit(&mut shared[..limit]);
-        ready!(Pin::new(socket).poll_read(cx, &mut buffer))?;
+        let is_behind = matches!(frame::peek(&self.unread, usize::MAX), Ok(Some(_)));
+        if !is_behind {
+            ready!(Pin::new(socket).poll_read(cx, &mut buffer))?;
+        }
         let arrived = buffer.filled_mut();
-        if arrived.is_empty() {
-            return Poll::Ready(Err(match self.unfinished_frame.len() {
+        if arrived.is_empty() && !is_behind {
+            return Poll::Ready(Err(match self.unread.len() {
                 0 => io::ErrorKind::UnexpectedEof.into(),
                 len => invalid_data(format!("the connection ended {len} bytes into a frame")),
             }));
@@ -202,27 +216,27 @@ impl Connection {
             self.peer.pulse.set(links.reads.get());
         }
         self.read_pause.set(links.endpoint.rails.first().inbound.charge(arrived.len()));
-        let mut gathered = std::mem::take(&mut self.unfinished_frame);
-        self.unfinished_frame = if gathered.is_empty() && self.tls.is_none() {
-            self.take_frames(arrived)?.to_vec()
+        let mut gathered = std::mem::take(&mut self.unread);
+        self.unread = if gathered.is_empty() && self.tls.is_none() {
+            self.take_frames(arrived, slice_end)?.to_vec()
         } else {
             match &mut self.tls {
                 Some(tls) => tls.open(arrived, &mut gathered)?,
                 None => gathered.extend_from_slice(arrived),
             }
-            match self.take_frames(&gathered)? {
+            match self.take_frames(&gathered, slice_end)? {
                 rest if rest.len() == gathered.len() => gathered,
                 rest => rest.to_vec(),
             }
         };
-        if !self.unfinished_frame.is_empty() {
+        if !self.unread.is_empty() {
             self.peer.partial_pulse.set(self.peer.pulse.get());
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Acts on the whole frames that start `bytes`, and returns what follows them.
-    fn take_frames<'a>(&mut self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+    /// Acts on the whole frames that start `bytes`, at least on one, and returns the rest.
+    fn take_frames<'a>(&mut self, mut bytes: &'a [u8], slice_end: Instant) -> io::Result<&'a [u8]> {
         loop {
             let limit = if self.awaits_answer { handshake::MAX_BYTES } else { MAX_MESSAGE_BYTES };
             let Some(body) = frame::peek(bytes, limit).map_err(invalid_data)? else { return Ok(bytes) };
@@ -237,6 +251,9 @@ impl Connection {
             } else {
                 self.links.deliver(self.peer.id, self.peer.protocol.get(), body).map_err(invalid_data)?;
                 self.peer.note_message();
+            }
+            if bytes.is_empty() || Instant::now() >= slice_end {
+                return Ok(bytes);
             }
         }
     }
@@ -320,12 +337,19 @@ impl Connection {
     }
 }
 
-/// A wait that the link's rate imposes. The timer is boxed because there is hardly ever one.
+/// A wait that the link's rate or its time slice imposes. The timer is boxed because there is hardly ever one.
 struct Pause(Option<Pin<Box<Sleep>>>);
 
 impl Pause {
     fn set(&mut self, until: Option<Instant>) {
         self.0 = until.map(|until| Box::pin(sleep_until(until.into())));
+    }
+
+    /// A timer fires only once the runtime has looked at all sockets and timers, which a mere wake-up would not wait for.
+    fn yield_after(&mut self, slice_end: Instant) {
+        if self.0.is_none() && Instant::now() >= slice_end {
+            self.set(Some(Instant::now() + Duration::from_nanos(1)));
+        }
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<()> {

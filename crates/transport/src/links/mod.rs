@@ -23,6 +23,7 @@ use std::mem::MaybeUninit;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use serde::de::DeserializeOwned;
@@ -32,7 +33,7 @@ use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Member, NodeId, NodeKey, Protocol};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 use tracing::{debug, error, warn};
 
 use self::connection::Connection;
@@ -47,6 +48,8 @@ use crate::tls::{Handshakes, Tls};
 
 /// The longest message. It is also how much may wait for one peer before its link is reset.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+/// A link that has had the control thread for this long lets all others go first. One message is never cut short.
+const TIME_SLICE: Duration = Duration::from_millis(2);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// This node's links to all the others.
@@ -430,11 +433,15 @@ impl Links {
             self.deferred.notified().await;
             self.announce_downs();
             let frames = self.to_self.take();
-            let mut rest = &frames[..];
+            let (mut rest, mut slice_end) = (&frames[..], Instant::now() + TIME_SLICE);
             while let Ok(Some(body)) = frame::peek(rest, usize::MAX) {
                 self.deliver(self.id(), self.protocol_with(self.id()), body)
                     .expect("a node understands its own messages");
                 rest = &rest[frame::HEADER_BYTES + body.len()..];
+                if Instant::now() >= slice_end {
+                    yield_now().await;
+                    slice_end = Instant::now() + TIME_SLICE;
+                }
             }
         }
     }

@@ -242,3 +242,28 @@ fn a_link_is_closed_once_it_has_been_idle_for_a_whole_round_and_is_made_again_at
         a.hears(b.id(), "again").await;
     });
 }
+
+#[test]
+fn a_burst_of_costly_messages_leaves_the_thread_to_others_in_between() {
+    const MESSAGES: u32 = 200;
+    on_every_network(async |network| {
+        let (a, b) = network.pair();
+        for from in [&a, &b] {
+            let channel = if from.id() == a.id() { Channel::Marks } else { Channel::Fetch };
+            let (taken, links) = (Rc::new(std::cell::Cell::new(0)), b.links.clone());
+            let count = taken.clone();
+            b.links.subscribe(channel, move |from, number: u32| {
+                assert_eq!(count.replace(number + 1), number);
+                std::thread::sleep(Duration::from_millis(1));
+                links.send(from, Channel::Policy, &"taken");
+            });
+
+            (0..MESSAGES).for_each(|number| from.links.send(b.id(), channel, &number));
+
+            while let before @ ..MESSAGES = taken.get() {
+                tokio::task::yield_now().await;
+                assert!(taken.get() - before <= 10, "{} messages in one go", taken.get() - before);
+            }
+        }
+    });
+}
