@@ -4,7 +4,7 @@
 //! peers however large the cluster is.
 //!
 //! Nodes in other racks come first. A shard can be sealed through its owner or through both backups, so it then
-//! outlasts the loss of any one rack, even if there are only two.
+//! outlasts the loss of any one rack, even if there are only two. The two backups' racks differ too, where they can.
 //!
 //! In a large cluster the ring is that of the owners, so that other members come and go without changing any group.
 //! Those stand in only where too few owners answer, or too few are in other racks.
@@ -13,7 +13,7 @@ use std::cell::LazyCell;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tensorkeel_core::{Member, Name, NodeId};
+use tensorkeel_core::{Member, NodeId};
 
 use super::Topology;
 use super::lease::{Health, Leases};
@@ -61,14 +61,15 @@ impl Group {
             return Self { is_cut_off: true, ..Self::unsought() };
         };
         let mut group = Self { decided: true, ..Self::unsought() };
-        let mut hosts: SmallVec<[&Name; BACKUPS + 1]> = SmallVec::from_slice(&[&myself.host]);
-        for candidate in candidates(myself, topology) {
-            if hosts.len() > BACKUPS || group.probed.len() == MAX_PROBED {
-                break;
-            }
-            if hosts.contains(&&candidate.host)
+        let mut chosen: SmallVec<[&Member; BACKUPS + 1]> = SmallVec::from_slice(&[myself]);
+        let mut rest = candidates(myself, myself, topology);
+        while chosen.len() <= BACKUPS
+            && group.probed.len() < MAX_PROBED
+            && let Some(candidate) = rest.next()
+        {
+            if chosen.iter().any(|it| it.host == candidate.host)
                 || group.probed.contains(&candidate.id)
-                || candidate.degraded && hosts.len() > 1
+                || candidate.degraded && chosen.len() > 1
             {
                 continue;
             }
@@ -77,15 +78,16 @@ impl Group {
                 Health::Alive(span) => {
                     group.backups.push(candidate.id);
                     group.steady_for = group.steady_for.min(span);
-                    hosts.push(&candidate.host);
                 }
-                Health::Unknown => {
-                    group.decided = false;
-                    hosts.push(&candidate.host);
+                Health::Unknown => group.decided = false,
+                Health::Silent(span) => {
+                    group.others_silent_for = group.others_silent_for.min(span);
+                    continue;
                 }
-                Health::Silent(span) => group.others_silent_for = group.others_silent_for.min(span),
-                Health::Gone => {}
+                Health::Gone => continue,
             }
+            chosen.push(candidate);
+            rest = candidates(myself, candidate, topology);
         }
         if group.backups.is_empty() && group.probed.len() == MAX_PROBED {
             group.search_further(now, myself, topology, leases);
@@ -124,24 +126,34 @@ fn may_be_alone(me: &Member, topology: &Topology) -> bool {
         || !Safeguard::NeverAlone.is_on()
 }
 
-/// The nearest in other racks, and then the whole ring. Probes are left for the latter, in case those racks are dead.
+/// The nearest in racks other than those of `me` and the `first` backup, then in any other, and then the whole ring. Probes are left for the latter, in case those racks are dead.
 ///
 /// A degraded host would hold up every handover, so it is better only than no backup at all.
-fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item = &'a Member> {
+fn candidates<'a>(
+    me: &'a Member,
+    first: &'a Member,
+    topology: &'a Topology,
+) -> impl Iterator<Item = &'a Member> {
     let all = || topology.successors(me.id.key).filter(|member| member.may_keep_shards());
     let staying = move || all().filter(|member| !member.degraded);
     let ring = move || staying().filter(|member| topology.has_seat(member.id.key));
     let others = move || staying().filter(|member| !topology.has_seat(member.id.key) && !member.silent);
-    let is_elsewhere = |member: &&Member| member.rack != me.rack;
-    let can_back_up_all = LazyCell::new(move || {
-        staying().filter(is_elsewhere).count() * RACK_HORIZON >= topology.seats() * BACKUPS
-    });
-    ring()
-        .chain(others())
-        .enumerate()
-        .map_while(move |(distance, member)| (distance < RACK_HORIZON || *can_back_up_all).then_some(member))
-        .filter(is_elsewhere)
-        .take(if me.rack.is_some() { MAX_PROBED / 2 } else { 0 })
+    let outside = move |racks: [&'a Member; 2], count: usize| {
+        let is_elsewhere = move |member: &&Member| racks.iter().all(|it| it.rack != member.rack);
+        let can_back_up_all = LazyCell::new(move || {
+            staying().filter(is_elsewhere).count() * RACK_HORIZON >= topology.seats() * BACKUPS
+        });
+        ring()
+            .chain(others())
+            .enumerate()
+            .map_while(move |(distance, member)| {
+                (distance < RACK_HORIZON || *can_back_up_all).then_some(member)
+            })
+            .filter(is_elsewhere)
+            .take(if me.rack.is_some() { count } else { 0 })
+    };
+    outside([me, first], if first.rack == me.rack { 0 } else { MAX_PROBED / 4 })
+        .chain(outside([me, me], MAX_PROBED / 2))
         .chain(ring())
         .chain(others())
         .chain(all().filter(|member| member.degraded))
@@ -149,7 +161,7 @@ fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item 
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{ConfigId, Incarnation, ShardConfig, ShardId, Slot, Token};
+    use tensorkeel_core::{ConfigId, Incarnation, Name, ShardConfig, ShardId, Slot, Token};
 
     use super::*;
 
@@ -174,7 +186,10 @@ mod tests {
             }
 
             for me in topology.members().filter(|it| topology.is_owner(it.id)) {
-                assert!(candidates(me, &topology).take(BACKUPS).all(|it| it.rack != me.rack), "{seats:?}");
+                assert!(
+                    candidates(me, me, &topology).take(BACKUPS).all(|it| it.rack != me.rack),
+                    "{seats:?}"
+                );
             }
         }
     }
