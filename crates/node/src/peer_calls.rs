@@ -1,6 +1,8 @@
 //! Calls from one node to another that may take long, and yet end promptly if the callee dies or falls silent.
 
 use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
+use std::marker::PhantomData;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{NodeId, Result};
 use tensorkeel_transport::{Channel, Links};
-use tokio::sync::mpsc;
+use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,25 +27,30 @@ pub(crate) struct Calls<Q, A> {
     links: Rc<Links>,
     channel: Channel,
     last_id: Cell<u64>,
-    waiting: RefCell<HashMap<u64, Waiter<Q, A>>>,
+    waiting: RefCell<HashMap<u64, Waiter<A>>>,
+    questions: PhantomData<Q>,
 }
 
-struct Waiter<Q, A> {
+struct Waiter<A> {
     callee: NodeId,
-    inbox: mpsc::UnboundedSender<Message<Q, A>>,
+    inbox: oneshot::Sender<Result<A>>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Message<Q, A> {
     Ask(u64, Duration, Q),
     Answer(u64, Result<A>),
-    Probe(u64),
-    Alive(u64),
 }
 
 impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned + 'static> Calls<Q, A> {
     pub(crate) fn new(links: Rc<Links>, channel: Channel) -> Rc<Self> {
-        Rc::new(Self { links, channel, last_id: Cell::new(0), waiting: RefCell::default() })
+        Rc::new(Self {
+            links,
+            channel,
+            last_id: Cell::new(0),
+            waiting: RefCell::default(),
+            questions: PhantomData,
+        })
     }
 
     /// Starts listening. Each question is answered by `answer` in a task of its own, by the deadline given.
@@ -58,10 +65,11 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
                     (this.clone(), answer(question, Instant::now() + timeout.min(MAX_TIMEOUT)));
                 spawn_local(async move { this.send(from, Message::Answer(id, answer.await)) });
             }
-            Message::Probe(id) => this.send(from, Message::Alive(id)),
-            Message::Answer(id, _) | Message::Alive(id) => {
-                if let Some(waiter) = this.waiting.borrow().get(&id).filter(|waiter| waiter.callee == from) {
-                    drop(waiter.inbox.send(message));
+            Message::Answer(id, answer) => {
+                if let Entry::Occupied(waiter) = this.waiting.borrow_mut().entry(id)
+                    && waiter.get().callee == from
+                {
+                    drop(waiter.remove().inbox.send(answer));
                 }
             }
         });
@@ -88,28 +96,27 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
         probes: u32,
     ) -> Option<Result<A>> {
         self.last_id.update(|id| id + 1);
-        let (id, (inbox, mut messages)) = (self.last_id.get(), mpsc::unbounded_channel());
+        let (id, (inbox, mut answer)) = (self.last_id.get(), oneshot::channel());
         self.waiting.borrow_mut().insert(id, Waiter { callee, inbox });
         let _forget = Forget(self, id);
         // The callee gives up a little sooner, so that its more exact answer usually arrives in time.
         let timeout = deadline.saturating_duration_since(Instant::now()).mul_f32(0.95);
         self.send(callee, Message::Ask(id, timeout, question));
         let _wait = waits::begin(Cause::Peer, Some(callee));
-        let mut unanswered = 0;
+        let signs = || (self.links.pongs(callee), self.links.partial_pulse(callee));
+        let (mut unanswered, mut before) = (0, signs());
         loop {
-            let pulse = self.links.partial_pulse(callee);
-            match timeout_at(deadline.min(Instant::now() + PROBE_INTERVAL), messages.recv()).await {
-                Ok(Some(Message::Answer(_, answer))) => break Some(answer),
-                Ok(Some(_)) => unanswered = 0,
-                Err(_) if self.links.partial_pulse(callee) != pulse && Instant::now() < deadline => {
-                    unanswered = 0
-                }
-                Err(_) if unanswered < probes && Instant::now() < deadline => {
-                    unanswered += 1;
-                    self.send(callee, Message::Probe(id));
-                }
-                Ok(None) | Err(_) => break None,
+            if let Ok(answer) = timeout_at(deadline.min(Instant::now() + PROBE_INTERVAL), &mut answer).await {
+                return answer.ok();
             }
+            if std::mem::replace(&mut before, signs()) != before || callee == self.links.id() {
+                unanswered = 0;
+            }
+            if unanswered == probes || Instant::now() >= deadline {
+                return None;
+            }
+            unanswered += 1;
+            self.links.ping(callee);
         }
     }
 

@@ -29,6 +29,8 @@ const BATCH: u64 = 64;
 /// A hedge waits for this many usual commits, but for no more than `MAX_HEDGE_STRETCH` times its least.
 const HEDGE_COMMITS: u32 = 4;
 const MAX_HEDGE_STRETCH: u32 = 16;
+/// The most ticks between two prods of a backup. It is a power of two.
+const PROD_TICKS: u8 = 8;
 /// One request in this many is sampled. A prime, so that it falls in step with no engine's routine.
 const SAMPLE_EVERY: u64 = 13;
 const SAMPLES: usize = 24;
@@ -66,6 +68,8 @@ struct Follower {
     sent: u64,
     /// What it had at the last tick, if it was behind then.
     stood_at: Option<u64>,
+    /// For how many ticks it has stood there and answered beats.
+    stood_ticks: u8,
     caught_up_at: Option<Time>,
 }
 
@@ -74,7 +78,8 @@ impl Log {
         let start = state.index();
         // A backup may have begun bare. Each is prodded, even on an idle shard, until it shows that it has the cut.
         let has = if state.size() > large_size { 0 } else { start };
-        let follower = |&node| Follower { node, has, sent: start, stood_at: None, caught_up_at: None };
+        let follower =
+            |&node| Follower { node, has, sent: start, stood_at: None, stood_ticks: 0, caught_up_at: None };
         let followers = config.backups.iter().map(follower).collect();
         let (entries, commit_time, samples, tail, withheld) = Default::default();
         Self {
@@ -204,6 +209,8 @@ impl Log {
     }
 
     /// Sends the batch, and prods each answering backup that is behind and has not advanced since the last tick.
+    ///
+    /// It may only be slow, and each prod repeats all that is uncommitted. So they come ever less often.
     pub(super) fn tick(
         &mut self,
         config: &ShardConfig,
@@ -214,10 +221,12 @@ impl Log {
         self.send_committed(config, state, out);
         self.withheld.tick(out);
         for seat in 0..self.followers.len() {
-            let Follower { node, has, stood_at, .. } = self.followers[seat];
-            if stood_at == Some(has) && answers(node) {
+            let Follower { node, has, stood_at, stood_ticks, .. } = self.followers[seat];
+            let ticks = if stood_at == Some(has) && answers(node) { stood_ticks + 1 } else { 0 };
+            if ticks.is_power_of_two() {
                 self.send_uncommitted(config, state, seat, out);
             }
+            self.followers[seat].stood_ticks = if ticks == 2 * PROD_TICKS { PROD_TICKS } else { ticks };
             self.followers[seat].stood_at = (has < self.followers[seat].sent).then_some(has);
         }
     }

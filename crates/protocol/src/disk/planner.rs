@@ -154,6 +154,8 @@ impl Planner<'_> {
         for member in one_a_host(ring_from(self.topology, stripe).filter(can_hold)).take(HORIZON) {
             match (self.standing)(member) {
                 Standing::Up(Fill::Full) if !group.names(member.id.key) => full.push(member),
+                // To give it a place would send it a group's fragments, while it cannot keep up as it is.
+                _ if member.degraded && !group.holders.contains(&member.id.key) => away.push(member),
                 Standing::Away if !group.holders.contains(&member.id.key) => away.push(member),
                 _ => {
                     near.push(member);

@@ -10,7 +10,7 @@ use super::{Fragment, Layout};
 
 /// A member that has not answered after this many ticks is no longer counted on.
 const LATE_TICKS: u32 = 2;
-/// A question is repeated this often, since it or its answer may have been lost with a link.
+/// A question is repeated this often at most, and only if no final answer can be on its way: that would burden a slow member.
 const REPEAT_TICKS: u32 = 10;
 /// A member is given up after this many ticks without a byte of any kind.
 const SILENT_TICKS: u32 = 45;
@@ -61,6 +61,7 @@ pub struct Locations(pub SmallVec<[(NodeId, Fragment); 8]>);
 struct Asked {
     node: NodeId,
     state: State,
+    needs_repeat: bool,
     silent_ticks: u32,
     pulse: u32,
     is_excused: bool,
@@ -97,14 +98,14 @@ impl Search {
             self.reach = self.members.len();
         }
         let member = self.members[..self.reach].iter_mut().find(|it| it.state == State::Due)?;
-        member.state = State::Awaited;
+        (member.state, member.needs_repeat) = (State::Awaited, false);
         Some(member.node)
     }
 
     /// `node` has answered.
     pub fn answered(&mut self, node: NodeId, holdings: Holdings) {
         let Some(member) = self.members.iter_mut().find(|member| member.node == node) else { return };
-        member.silent_ticks = 0;
+        (member.silent_ticks, member.needs_repeat) = (0, true);
         member.has_unread_drive = holdings.has_unread_drive;
         if !holdings.may_grow {
             member.state = State::Answered;
@@ -116,6 +117,11 @@ impl Search {
                 known.push((node, fragment));
             }
         }
+    }
+
+    /// The question to `node`, or its answer, may have been lost.
+    pub fn link_broke(&mut self, node: NodeId) {
+        self.members.iter_mut().filter(|it| it.node == node).for_each(|it| it.needs_repeat = true);
     }
 
     /// The process of `node` no longer exists.
@@ -135,7 +141,7 @@ impl Search {
                 || (member.silent_ticks > DEPOSED_TICKS && is_deposed(member.node))
             {
                 member.state = State::GivenUp;
-            } else if self.ticks.is_multiple_of(REPEAT_TICKS) {
+            } else if member.needs_repeat && self.ticks.is_multiple_of(REPEAT_TICKS) {
                 member.state = State::Due;
             }
         }
@@ -199,6 +205,7 @@ impl Asked {
         Self {
             node,
             state: State::Due,
+            needs_repeat: false,
             silent_ticks: 0,
             pulse: 0,
             is_excused: false,

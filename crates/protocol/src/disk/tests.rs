@@ -272,6 +272,22 @@ mod searches {
     }
 
     #[test]
+    fn a_slow_member_is_asked_again_only_if_its_link_has_broken() {
+        let mut search = search();
+        let repeats = |search: &mut Search| {
+            (0..20).for_each(|_| search.tick(|_| 0, |_| false));
+            asked(search)
+        };
+        (0..6).filter(|from| *from != 1).for_each(|from| answer(&mut search, from, None));
+        assert_eq!(asked(&mut search), [node(1)]);
+        assert_eq!(repeats(&mut search), []);
+
+        search.link_broke(node(1));
+
+        assert_eq!(repeats(&mut search), [node(1)]);
+    }
+
+    #[test]
     fn the_others_are_asked_only_when_the_first_have_too_little() {
         let mut search = search();
         asked(&mut search);

@@ -131,7 +131,7 @@ impl Placer {
             match silent {
                 0 => {}
                 SILENT_PINGS.. => return,
-                _ => self.links.send(holder, Channel::Fragments, &Message::Ping),
+                _ => self.links.ping(holder),
             }
         }
     }
