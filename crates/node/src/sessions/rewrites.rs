@@ -107,14 +107,11 @@ impl Sessions {
         let mut stripes = HashSet::default();
         let sample =
             Vec::from_iter(old.iter().rev().filter(|it| stripes.insert(it.stripe)).chain(new).copied());
-        let (began, is_intact) =
-            (self.now(), |it: &ChunkRef| it.stripe.is_some_and(|it| store.disks().is_intact_since(it, at)));
-        let (pause, seen, at) = if !sample.is_empty()
-            && sample.chunk_by(|one, next| one.stripe == next.stripe).all(|run| is_intact(&run[0]))
-        {
+        let doubtful = store.disks().doubtful_since(&sample, at);
+        let (pause, seen, at) = if !sample.is_empty() && doubtful.is_empty() {
             (PING_INTERVAL, seen, at)
-        } else if store.disks().lacking(&sample).await.is_empty() {
-            (PAUSE, chunks.last().map(|it| it.id), began)
+        } else if let Some(at) = store.disks().seem_to_have(&doubtful).await {
+            (PAUSE, chunks.last().map(|it| it.id), at)
         } else if let Some(lacking) = store.disks().lost(&holdings.taken_for_written(&session)).await {
             lacking.iter().for_each(|it| store.memory().set_on_disk(it.id, false));
             self.backfill(&session);

@@ -23,6 +23,7 @@ use crate::directory::{Directory, News};
 
 /// A writer whose own group is full or hurt looks at those of this many members.
 const NEIGHBOURS: usize = 8;
+const SPOKESMAN_SECONDS: u64 = 60;
 
 /// What this node knows of all groups.
 pub(super) struct Groups {
@@ -252,11 +253,26 @@ impl Groups {
     }
 
     /// Whether the holders of `stripe` are known to have kept all that they had `then`, as of their last reports.
+    ///
+    /// In a large cluster it has nobody pinged for that, or the holders of a shared prompt would hear from every host.
     pub(super) fn is_intact_since(&self, stripe: Stripe, then: Time) -> bool {
-        self.of(stripe).holders.iter().all(|key| {
-            matches!(self.standing_of(*key), Some(Standing::Up(_)))
-                && self.doubted.borrow().get(key).is_some_and(|at| *at < then)
-        })
+        let group = self.of(stripe);
+        let may_ping = !self.topology().is_large() || group.names(self.me.key);
+        may_ping
+            && group.holders.iter().all(|key| {
+                matches!(self.standing_of(*key), Some(Standing::Up(_)))
+                    && self.doubted.borrow().get(key).is_some_and(|at| *at < then)
+            })
+    }
+
+    /// One holder to stand for all. They take turns, slowly if this node has no other business with them, since each needs a link.
+    pub(super) fn spokesman(&self, group: &DriveGroup) -> Option<NodeKey> {
+        let is_pinged = |key: &NodeKey| self.health.borrow().report(self.life(*key)).is_some();
+        let turn = match group.holders.iter().all(is_pinged) {
+            true => rand::random(),
+            false => self.me.key.0.wrapping_add(self.clock.now().0.as_secs() / SPOKESMAN_SECONDS),
+        };
+        group.holders.get(turn.checked_rem(group.holders.len() as u64)? as usize).copied()
     }
 
     /// See [`Health::straggler`].

@@ -27,9 +27,13 @@ use crate::directory::{Directory, News};
 
 /// How often a search is repeated while it lacks the fragments of a member that has yet to start.
 const LATECOMER_POLL: Duration = Duration::from_millis(100);
+/// A group that has lost nothing for this long is likely to stay so.
+const QUIET: Duration = Duration::from_secs(60);
+/// Whoever is intact since then has never been doubted.
+const EVER: Time = Time(Duration::from_nanos(1));
 
-/// Tells a search of answers, each with the epoch that its sender knows, and with `None` of nodes that are gone.
-type Inbox = mpsc::UnboundedSender<(NodeId, Option<(u64, Holdings)>)>;
+/// Tells a search of answers, each with the epoch that its sender knows, and of links that are down.
+type Inbox = mpsc::UnboundedSender<(NodeId, Result<(u64, Holdings), Down>)>;
 
 /// This node's searches.
 pub(super) struct Locator {
@@ -45,7 +49,7 @@ pub(super) struct Locator {
 }
 
 /// Why a search asks.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub(super) enum Scope<'a> {
     /// A chunk that is not found is missed or given up, so it waits for holders that are still starting.
     Patient,
@@ -55,7 +59,9 @@ pub(super) enum Scope<'a> {
     Remains { excused: &'a [NodeId], count: Count },
     /// The answer is only a hint.
     Quick,
-    /// The same, and the holders keep what they have for this claim.
+    /// The same, and only each group's [spokesman](Groups::spokesman) is asked.
+    Spot,
+    /// The answer is a hint, and the holders keep what they have for this claim.
     Claiming(Claim),
     /// For the reconciler. Those that are `away` are not asked, and those that know another `epoch` count as unheard.
     Survey { epoch: u64, away: &'a [NodeId] },
@@ -130,7 +136,7 @@ impl Locator {
                     .searches
                     .borrow()
                     .get(&search)
-                    .inspect(|it| _ = it.send((from, Some((epoch, holdings)))));
+                    .inspect(|it| _ = it.send((from, Ok((epoch, holdings)))));
             }
             Message::Ping => locator.links.send(from, Channel::Fragments, &Message::Pong(holder.report())),
             Message::PingWith(report) => {
@@ -157,9 +163,7 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.on_down(move |peer, down| {
-            if down == Down::Refused {
-                locator.searches.borrow().values().for_each(|search| _ = search.send((peer, None)));
-            }
+            locator.searches.borrow().values().for_each(|search| _ = search.send((peer, Err(down))));
         });
         this
     }
@@ -205,6 +209,32 @@ impl Locator {
             indices.into_iter().zip(locations).for_each(|(index, it)| found.locations[index] = it);
         }
         found
+    }
+
+    /// Whether the drives seem to have `chunks`, and from when on a loss calls for another look. A lack is only a suspicion.
+    ///
+    /// A group's holders evict in the same order, so one speaks for all. All are asked only once their losses have ended,
+    /// since no further look follows that one.
+    pub(super) async fn seem_to_have(&self, chunks: &[ChunkRef]) -> Option<Time> {
+        let quiet_since = Time(self.clock.now().0.saturating_sub(QUIET)).max(EVER);
+        let has_settled = |stripe| {
+            self.groups.is_intact_since(stripe, quiet_since) && !self.groups.is_intact_since(stripe, EVER)
+        };
+        let are_there = match chunks
+            .chunk_by(|one, next| one.stripe == next.stripe)
+            .any(|run| run[0].stripe.is_some_and(has_settled))
+        {
+            true => self
+                .find(chunks, Goal::Readable, Scope::Quick)
+                .await
+                .locations
+                .iter()
+                .all(Locations::is_readable),
+            false => {
+                self.find(chunks, Goal::Census, Scope::Spot).await.locations.iter().all(|it| !it.0.is_empty())
+            }
+        };
+        are_there.then_some(quiet_since)
     }
 
     /// Tells the group of each stripe how long ago chunks of it were read.
@@ -265,7 +295,11 @@ impl Locator {
         let nodes = Vec::from_iter(group.nodes().map(|key| self.groups.life(key)));
         let mut search =
             Search::new(goal, layout_of(group).unwrap_or_default(), nodes.iter().copied(), chunks);
-        let is_away = |node: &NodeId| matches!(scope, Scope::Survey { away, .. } if away.contains(node));
+        let spokesman = matches!(scope, Scope::Spot).then(|| self.groups.spokesman(group)).flatten();
+        let is_away = |node: &NodeId| {
+            spokesman.is_some_and(|it| it != node.key)
+                || matches!(scope, Scope::Survey { away, .. } if away.contains(node))
+        };
         let topology = self.groups.topology();
         nodes
             .into_iter()
@@ -295,13 +329,14 @@ impl Locator {
         goal: Goal,
         scope: Scope<'_>,
     ) -> Search {
+        tracing::debug!(?stripe, chunks = chunks.len(), ?goal, ?scope, "asking a group");
         self.last_id.update(|id| id + 1);
         let (id, (inbox, mut news)) = (self.last_id.get(), mpsc::unbounded_channel());
         self.searches.borrow_mut().insert(id, inbox);
         let _close = Close(self, id);
         let mut search = self.begin(group, chunks.len(), goal, scope);
         let (count, touch) = match scope {
-            Scope::Patient | Scope::Quick => (Count::All, None),
+            Scope::Patient | Scope::Quick | Scope::Spot => (Count::All, None),
             Scope::Reading => (Count::All, Some(Touch::Read)),
             Scope::Remains { count, .. } => (count, None),
             Scope::Claiming(claim) => (Count::Working, Some(Touch::Claim(claim))),
@@ -319,11 +354,12 @@ impl Locator {
                 return search;
             }
             match timeout_at(next_tick, news.recv()).await {
-                Ok(Some((from, Some((known, _))))) if matches!(scope, Scope::Survey { epoch, .. } if epoch != known) => {
+                Ok(Some((from, Ok((known, _))))) if matches!(scope, Scope::Survey { epoch, .. } if epoch != known) => {
                     search.gone(from)
                 }
-                Ok(Some((from, Some((_, holdings))))) => search.answered(from, holdings),
-                Ok(Some((from, None))) => search.gone(from),
+                Ok(Some((from, Ok((_, holdings))))) => search.answered(from, holdings),
+                Ok(Some((from, Err(Down::Refused)))) => search.gone(from),
+                Ok(Some((from, Err(Down::Reset)))) => search.link_broke(from),
                 Ok(None) | Err(_) => {
                     let is_deposed = |node| self.directory.machine().topology().is_deposed(node);
                     search.tick(|node| self.links.pulse(node), is_deposed);

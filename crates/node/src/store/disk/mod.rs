@@ -442,9 +442,17 @@ impl Disks {
         (lacking.map(|(chunk, _)| *chunk).collect(), found.unheard.is_empty())
     }
 
-    /// See [`Groups::is_intact_since`].
-    pub(crate) fn is_intact_since(&self, stripe: Stripe, then: Time) -> bool {
-        self.groups.is_intact_since(stripe, then)
+    /// Those of `chunks` whose holders may have lost something since `then`.
+    pub(crate) fn doubtful_since(&self, chunks: &[ChunkRef], then: Time) -> Vec<ChunkRef> {
+        let runs = chunks.chunk_by(|one, next| one.stripe == next.stripe);
+        let is_intact =
+            |run: &&[ChunkRef]| run[0].stripe.is_some_and(|it| self.groups.is_intact_since(it, then));
+        runs.filter(|run| !is_intact(run)).flatten().copied().collect()
+    }
+
+    /// See [`Locator::seem_to_have`].
+    pub(crate) async fn seem_to_have(&self, chunks: &[ChunkRef]) -> Option<Time> {
+        self.locator.seem_to_have(chunks).await
     }
 
     /// Who holds what of each of `chunks`.

@@ -49,7 +49,7 @@ pub(super) enum Message {
 }
 
 /// Which of a holder's fragments count in an answer.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Count {
     /// Even those on a drive that hangs, so that their chunks are not taken for lost.
     All,
