@@ -1,8 +1,9 @@
-//! When a host that still answers counts as *degraded*: its link is slow or loses large packets, or it is starved.
+//! When a host that still answers counts as *degraded*: its link is slow or loses large packets, or it is starved or keeps stalling.
 //!
 //! Real traffic raises the suspicion ([`Delays`]), and proves nothing, since the caller or the whole cluster may be what is
 //! slow. An [`Examination`] decides. It compares the suspect with other hosts at the same moments, so it finds nobody
-//! degraded when all are. The verdict is a hint: a wrong one costs a change of owners. See `journal/gray-failures.md`.
+//! degraded when all are. Both go by the time waited, since stalls make a tail however many exchanges are prompt in between.
+//! The verdict is a hint: a wrong one costs a change of owners. See `journal/gray-failures.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,28 +20,30 @@ const LATE: Duration = Duration::from_millis(10);
 /// The length of an examination's round, and so the longest that a probe is waited for.
 pub const ROUND: Duration = Duration::from_millis(250);
 const ROUNDS: u32 = 12;
-/// A host is degraded if it is late in so many of them,
-const LATE_ROUNDS: u32 = 2 * ROUNDS / 3;
-/// and is heard during so many of those. One that is dead, paused or cut off is left to the leases.
+/// No host is marked sooner,
+const LEAST_ROUNDS: u32 = 2 * ROUNDS / 3;
+/// nor unless it is both late and heard in so many. One that is dead, paused once or cut off is left to the leases.
 const HEARD_ROUNDS: u32 = ROUNDS / 4;
-/// A mark is lifted after so many times as many rounds, if no more than so many of them were late.
+/// A mark is lifted after so many times as many rounds, if no more than so many of them had no answer.
 const PROBATION: u32 = 4;
-/// In a round it must also take this many times as long as the others.
+/// A host is degraded if it is late on average, and takes this many times as long as the others do.
 const SLOWER: u32 = 8;
+/// To lose its mark it must be this many times quicker than that.
+const MARGIN: u32 = 2;
 /// Traffic must be late for this long before a complaint, and a node makes no more than one in this time.
-const SUSPICION: Duration = ROUND.saturating_mul(LATE_ROUNDS);
+const SUSPICION: Duration = ROUND.saturating_mul(LEAST_ROUNDS);
 /// The pause between two examinations by one node.
 pub const REST: Duration = ROUND.saturating_mul(2 * ROUNDS);
 /// A peer's lateness is forgotten if nothing is exchanged with it for this long.
 const MEMORY: Duration = REST.saturating_mul(10);
-/// Late exchanges must outnumber twice the prompt ones by this many.
-const LEAST_EXCESS: u32 = 3;
+/// A complaint takes so many late exchanges.
+const LEAST_LATE: u32 = 3;
 /// At most one in so many members is marked. If more are slow, taking their work away would slow the rest.
 const MEMBERS_PER_MARK: usize = 8;
 const EXAMINERS: usize = 2;
 const CONTROLS: usize = 3;
 
-/// The peers whose exchanges with this node have lately been mostly late.
+/// The peers whose exchanges with this node have lately been late on average.
 #[derive(Debug, Default)]
 pub struct Delays {
     /// Payloads are counted apart, or prompt beats would hide a link that is slow only for them.
@@ -52,15 +55,20 @@ pub struct Delays {
 struct Streak {
     since: Time,
     last: Time,
-    excess: u32,
+    late: u32,
+    /// By how much its exchanges have taken longer than they may, all in all. It ends when prompt ones have made up for that.
+    excess: Duration,
 }
 
 /// The rounds of one examination so far.
 #[derive(Debug, Default)]
 pub struct Examination {
-    late: u32,
-    prompt: u32,
-    heard: u32,
+    rounds: u32,
+    heard_late: u32,
+    unanswered: u32,
+    /// The times of all rounds together.
+    suspect: Duration,
+    controls: [Duration; CONTROLS],
 }
 
 /// One round: the suspect and some other hosts were probed at once.
@@ -78,9 +86,10 @@ impl Delays {
     /// An exchange of `bytes` with `peer` has taken this long, or has so far. Returns whether to complain of it.
     pub fn note(&mut self, now: Time, peer: NodeId, took: Duration, bytes: usize) -> bool {
         let (key, probes) = ((peer, bytes > PROBE_BYTES), (bytes / PROBE_BYTES).max(1));
-        if took <= LATE.saturating_mul(probes.try_into().unwrap_or(u32::MAX)) {
+        let took = took / probes.try_into().unwrap_or(u32::MAX);
+        if took <= LATE {
             match self.streaks.get_mut(&key) {
-                Some(Streak { excess: excess @ 3.., .. }) => *excess -= 2,
+                Some(streak) if streak.excess > LATE => streak.excess -= LATE,
                 Some(_) => drop(self.streaks.remove(&key)),
                 None => {}
             }
@@ -89,10 +98,12 @@ impl Delays {
         if !self.streaks.contains_key(&key) {
             self.streaks.retain(|_, streak| now.since(streak.last) < MEMORY);
         }
-        let streak = self.streaks.entry(key).or_insert(Streak { since: now, last: now, excess: 0 });
-        (streak.last, streak.excess) = (now, ROUNDS.min(streak.excess + 1));
+        let new = Streak { since: now, last: now, late: 0, excess: Duration::ZERO };
+        let streak = self.streaks.entry(key).or_insert(new);
+        (streak.last, streak.late) = (now, streak.late.saturating_add(1));
+        streak.excess = ROUND.min(streak.excess + (took - LATE));
         let is_due =
-            streak.excess >= LEAST_EXCESS && now.since(streak.since) >= SUSPICION && now >= self.quiet_until;
+            streak.late >= LEAST_LATE && now.since(streak.since) >= SUSPICION && now >= self.quiet_until;
         if is_due {
             self.streaks.remove(&key);
             self.quiet_until = now + SUSPICION;
@@ -106,20 +117,23 @@ impl Examination {
     ///
     /// It takes more to lift a mark than to avoid one, so that a host on the edge does not come and go.
     pub fn add(&mut self, is_marked: bool, Round { suspect, controls, was_heard }: Round) -> Option<bool> {
-        let mut others = Vec::from_iter(controls.into_iter().map(|took| took.unwrap_or(ROUND)));
+        let took = suspect.unwrap_or(ROUND);
+        self.rounds += 1;
+        self.suspect += took;
+        self.heard_late += u32::from(took > LATE && was_heard);
+        self.unanswered += u32::from(suspect.is_none());
+        self.controls.iter_mut().zip(&controls).for_each(|(sum, took)| *sum += took.unwrap_or(ROUND));
+        let mut others = Vec::from_iter(self.controls.into_iter().take(controls.len()));
         others.sort_unstable();
-        let limit = others.get(others.len() / 2).map_or(LATE, |usual| LATE.max(*usual * SLOWER));
-        let is_late = suspect.unwrap_or(if is_marked { Duration::MAX } else { ROUND }) > limit;
-        *if is_late { &mut self.late } else { &mut self.prompt } += 1;
-        self.heard += u32::from(is_late && was_heard);
-        let is_over = self.late + self.prompt == ROUNDS * if is_marked { PROBATION } else { 1 };
+        let usual = others.get(others.len() / 2).map_or(Duration::ZERO, |sum| *sum / self.rounds);
+        let limit = LATE.max(usual * SLOWER);
         match is_marked {
-            true if self.late > PROBATION => Some(true),
-            false if others.is_empty() || self.prompt > (ROUNDS - LATE_ROUNDS).min(self.late + 2) => {
-                Some(false)
-            }
-            false if self.late >= LATE_ROUNDS && self.heard >= HEARD_ROUNDS => Some(true),
-            _ => is_over.then_some(false),
+            true if self.unanswered > PROBATION => Some(true),
+            true => (self.rounds == ROUNDS * PROBATION).then(|| self.suspect / self.rounds > limit / MARGIN),
+            false if others.is_empty() => Some(false),
+            false if self.suspect / self.rounds <= limit => (self.rounds >= ROUNDS / 2).then_some(false),
+            false if self.rounds >= LEAST_ROUNDS && self.heard_late >= HEARD_ROUNDS => Some(true),
+            false => (self.rounds == ROUNDS).then_some(false),
         }
     }
 }
@@ -200,7 +214,10 @@ mod tests {
     fn only_a_living_host_that_is_far_slower_than_the_others_is_marked() {
         assert!(is_degraded(false, |_| (Some(30), Some(1), true)));
         assert!(is_degraded(false, |_| (None, Some(1), true)));
+        assert!(is_degraded(false, |at| (Some(if at % 3 == 2 { 100 } else { 1 }), Some(1), true)));
 
+        assert!(!is_degraded(false, |at| (Some(if at == 2 { 240 } else { 1 }), Some(1), true)));
+        assert!(!is_degraded(false, |at| (Some(at % 2 * 200), Some((at + 1) % 2 * 200), true)));
         assert!(!is_degraded(false, |_| (Some(9), Some(0), true)));
         assert!(!is_degraded(false, |_| (Some(200), Some(40), true)));
         assert!(!is_degraded(false, |_| (None, None, true)));
@@ -227,7 +244,8 @@ mod tests {
         };
 
         assert_eq!(complaints(|at| (if at < 30 { 500 } else { 1 }, 0)), 0);
-        assert_eq!(complaints(|at| (if at % 2 == 0 { 500 } else { 1 }, 0)), 0);
+        assert_eq!(complaints(|at| (if at % 4 == 0 { 15 } else { 1 }, 0)), 0);
+        assert_eq!(complaints(|at| (if at % 8 == 0 { 200 } else { 1 }, 0)), 2);
         assert_eq!(complaints(|_| (100, 1 << 20)), 0);
         assert_eq!(complaints(|_| (20, 0)), 2);
         assert_eq!(complaints(|at| if at % 20 == 0 { (900, 1 << 20) } else { (1, 0) }), 1);

@@ -88,6 +88,32 @@ fn a_starved_host_gives_up_its_shards() {
 }
 
 #[test]
+fn a_host_that_keeps_stalling_gives_up_its_shards_within_seconds() {
+    story(async || {
+        let sim = Sim::start(Shape { memory_bytes: 64 << 20, ..Shape::in_memory(5) }).await;
+        let stalls = async {
+            loop {
+                sim.pause(SICK);
+                sleep(Duration::from_millis(120)).await;
+                sim.resume(SICK);
+                sleep(Duration::from_millis(210)).await;
+            }
+        };
+        let turns = async {
+            take_turns(&sim, 0, 20).await?;
+            ensure!(!is_in_a_group(&sim, SICK).await?);
+            let longest = take_turns(&sim, 1, 40).await?;
+            ensure!(longest < DELAY, "{longest:?}");
+            Ok(())
+        };
+        tokio::select! {
+            outcome = turns => outcome,
+            never = stalls => never,
+        }
+    });
+}
+
+#[test]
 fn a_degraded_host_is_a_source_only_of_what_no_other_has() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
