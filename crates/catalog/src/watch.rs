@@ -15,7 +15,7 @@ use crate::etcd::{Changes, Watched};
 use crate::history::{NOTE_TIMEOUT, Signature};
 use crate::keys::{MapKey, decode, unreadable};
 use crate::rules::StoredRules;
-use crate::{Catalog, CatalogError, Result};
+use crate::{Catalog, CatalogError, DEFAULT_MAX_OWNERS, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(2);
@@ -32,6 +32,13 @@ const HOLD_PER_MEMBER: Duration = Duration::from_millis(2);
 const MAX_HOLD: Duration = Duration::from_secs(4);
 /// A large listing that is late is being worked on. To repeat it at the usual pace would bury the store when a fleet starts.
 const LISTING_PATIENCE_PER_MEMBER: Duration = Duration::from_millis(2);
+/// The store sends each change to each open watch, and all that a new watch has missed in one message. So in a fleet, a
+/// watch that brings more changes than this in [`BURST_TIME`] is closed for a moment.
+const BURST_CHANGES: usize = 32;
+const BURST_TIME: Duration = Duration::from_secs(2);
+const FLEET_MEMBERS: usize = 2 * DEFAULT_MAX_OWNERS as usize;
+/// That moment, on average. It is a fifth of this for a node that keeps shards.
+const BURST_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
 
 /// Records that have changed, each at most once and in its latest state.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -95,12 +102,27 @@ struct Follower {
     held: Option<(Instant, BTreeMap<ShardId, ShardConfig>)>,
     /// That of the latest change.
     signature: Option<Signature>,
+    /// How many changes have come since when.
+    burst: (usize, Instant),
 }
 
 impl Follower {
     fn new(catalog: Catalog, awaited_members: u32) -> Self {
         let (has_listed, seen, members, stripes, rules, changes, held, signature) = Default::default();
-        Self { catalog, has_listed, awaited_members, seen, members, stripes, rules, changes, held, signature }
+        let burst = (0, Instant::now());
+        Self {
+            catalog,
+            has_listed,
+            awaited_members,
+            seen,
+            members,
+            stripes,
+            rules,
+            changes,
+            held,
+            signature,
+            burst,
+        }
     }
 
     fn into_stream(self) -> impl Stream<Item = Update> + Send + Unpin + use<> {
@@ -148,6 +170,7 @@ impl Follower {
             self.seen = None;
         }
         let Some(seen) = self.seen else { return self.list().await.map(Some) };
+        self.sit_out_burst().await;
         let changes = match &mut self.changes {
             Some(changes) => changes,
             None => {
@@ -173,11 +196,23 @@ impl Follower {
         let mut revision = seen;
         for event in events {
             let Some(record) = &event.record else { continue };
-            revision = record.mod_revision;
+            self.burst.0 += usize::from(std::mem::replace(&mut revision, record.mod_revision) != revision);
             batch.add(&self.catalog, record, event.is_delete()).map_err(Setback::Record)?;
         }
         self.hold_back(&mut batch);
         Ok(Some(self.deliver(batch, revision).await))
+    }
+
+    async fn sit_out_burst(&mut self) {
+        if self.burst.0 > BURST_CHANGES && self.members.len() > FLEET_MEMBERS {
+            self.changes = None;
+            let pause = LAST_RETRY.min(BURST_PAUSE_PER_MEMBER * self.members.len() as u32);
+            let pause = if *self.catalog.guard.is_bystander.borrow() { pause } else { pause / 5 };
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+        if self.changes.is_none() || self.burst.1.elapsed() > BURST_TIME {
+            self.burst = (0, Instant::now());
+        }
     }
 
     /// Takes the shards out of `batch` if they can wait, and otherwise adds those that have waited.

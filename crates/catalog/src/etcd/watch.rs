@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use http::uri::PathAndQuery;
 use prost::Message;
+use tokio::sync::oneshot;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Status, Streaming};
 use tonic_prost::ProstCodec;
@@ -19,6 +20,8 @@ const MAX_BATCH_EVENTS: usize = 4096;
 pub(crate) struct Changes {
     endpoint: usize,
     responses: Streaming<WatchResponse>,
+    /// Ends the stream of requests. The member goes on sending for as long as either direction is in use.
+    _open: oneshot::Sender<()>,
 }
 
 pub(crate) enum Watched {
@@ -31,7 +34,9 @@ pub(crate) enum Watched {
 impl Etcd {
     pub(crate) async fn watch(&self, prefix: Bytes, start_revision: i64) -> Result<Changes> {
         let create = Some(Create { end: prefix_end(&prefix), key: prefix, start_revision });
-        let mut request = Request::new(stream::iter([WatchRequest { create }]).chain(stream::pending()));
+        let (_open, closed) = oneshot::channel();
+        let requests = stream::iter([WatchRequest { create }]).chain(stream::pending()).take_until(closed);
+        let mut request = Request::new(requests);
         // Otherwise a member that is cut off from the others would keep the watch open, and silent.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
 
@@ -42,7 +47,7 @@ impl Etcd {
         };
         let response =
             self.bounded(open.map(|opened| opened.map_err(|status| self.error(endpoint, &status))));
-        Ok(Changes { endpoint, responses: response.await?.into_inner() })
+        Ok(Changes { endpoint, responses: response.await?.into_inner(), _open })
     }
 }
 

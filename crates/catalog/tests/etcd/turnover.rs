@@ -64,3 +64,45 @@ async fn a_pruned_signature_is_excused_and_a_lost_one_is_not() -> Result<()> {
     assert!(is_refusal(persist(async || witness.census().await).await));
     Ok(())
 }
+
+/// How many messages the store has sent on watches.
+fn watch_messages(endpoint: &str) -> Result<u64> {
+    let mut stream = std::net::TcpStream::connect(endpoint.trim_start_matches("http://"))?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+    let metrics = std::io::read_to_string(stream)?;
+    let line = metrics.lines().find(|it| it.starts_with("grpc_server_msg_sent_total{grpc_method=\"Watch\""));
+    Ok(line.and_then(|it| it.rsplit(' ').next()).expect("it counts them").parse()?)
+}
+
+#[tokio::test]
+async fn a_fleets_bystander_hears_a_burst_of_changes_in_few_messages() -> Result<()> {
+    const MEMBERS: usize = 600;
+    let etcd = start_etcd(1).await?;
+    let (writer, bystander) = (connect(&etcd.endpoints()), connect(&etcd.endpoints()));
+    let join = async |numbers: std::ops::Range<usize>| {
+        let join =
+            async |number| persist(async || writer.join(&applicant(&format!("host-{number}"))).await).await;
+        futures::stream::iter(numbers)
+            .map(join)
+            .buffer_unordered(32)
+            .for_each(async |it| _ = it.unwrap())
+            .await
+    };
+    join(0..MEMBERS).await;
+    bystander.set_bystander(true);
+    let mut watch = bystander.watch();
+    let mut known = next(&mut watch).await.members.len();
+
+    let began = std::time::Instant::now();
+    let follow = async {
+        while known < 2 * MEMBERS {
+            known += next(&mut watch).await.members.len();
+        }
+    };
+    tokio::join!(join(MEMBERS..2 * MEMBERS), follow);
+
+    let messages = watch_messages(&etcd.endpoints()[0])?;
+    println!("{messages} messages in {:?}", began.elapsed());
+    assert!(messages < MEMBERS as u64 / 2, "{messages} messages");
+    Ok(())
+}
