@@ -11,6 +11,7 @@ mod deltas;
 mod drives;
 mod durability;
 mod emptied;
+mod feedback;
 mod fetches;
 mod full_drives;
 mod gray;
