@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tensorkeel_core::NodeId;
+use tensorkeel_core::{NodeId, ShardConfig};
+use tensorkeel_protocol::state::ShardState;
 
 use crate::event::Event;
 use crate::host::{Effect, Input};
@@ -71,8 +72,7 @@ impl Sim {
             self.note(format_args!("issued {:?}", swap.new));
             self.checks.issued(&swap);
             if swap.old.as_ref().is_some_and(|old| old.token.generation < swap.new[0].token.generation)
-                && let Some(state) =
-                    { self.hosts().find_map(|host| host.directory.state_of(&swap.new[0])).cloned() }
+                && let Some(state) = self.staged_state(&swap.new[0])
             {
                 self.checks.began_with(&state);
             }
@@ -85,6 +85,13 @@ impl Sim {
             let delay = STORE_DELAY + self.network.weather.jitter.mul_f64(self.rng.random());
             self.schedule(delay, Event::Input(from, answer));
         }
+    }
+
+    /// A swap may land after its whole group has stopped, and only their files then have the state.
+    fn staged_state(&self, config: &ShardConfig) -> Option<ShardState> {
+        let files = self.nodes.iter().flat_map(|node| node.files.iter().flatten());
+        let saved = files.filter(|it| it.config == *config).map(|it| &it.state);
+        self.hosts().filter_map(|host| host.directory.state_of(config)).chain(saved).next().cloned()
     }
 
     fn time_out(&mut self, from: NodeId, call: &Effect) {
