@@ -50,14 +50,14 @@ These were added together with the third row above, and are told apart by their 
 ## A time slice for links
 
 A link was read until it was dry, and one poll took 2.1 s under a burst of claims. It now stops between two messages after 2 ms, and waits for a timer.
-A mere wake-up would not do: the link's own replies wake it, and the runtime looks at sockets only after 61 polls. In the test, 200 messages of 1 ms each came in one poll, and now at most ten may.
+A mere wake-up would not do: the link's own replies wake it, and the runtime looks at sockets only after 61 polls. The test sends 200 messages that take 1 ms each, and allows ten in one go. The burst of claims was not run again.
 
 ## Who sent the `Locate`s
 
 They were 20 of a calm turn's 40 messages, and went mostly to a few hosts. Each use of a session had [the drives asked](bugs/resumed-session-is-never-written-again.md) whether they still had it: eight holders for its own chunks, and eight for its shared prompt.
 To spare that, a node pinged all those holders, which needed links to them. But the first look always asked, and so did every look while drives evict.
 
-Now one holder speaks for a group, and in a large cluster nobody is pinged for it. `estuary` on 48 hosts with eight seats, for 30 s, went from **32.3 to 21.6 messages a turn**, in one run of each.
+Now one holder speaks for a group, and in a large cluster nobody is pinged for it. `estuary` on 48 hosts with eight seats, for 30 s, went from **32.3 to 21.6 messages a turn**, in one run of each. The second build also had that day's other changes. `Locate` is now 1.4 of them.
 The price: if only some holders have evicted a chunk, a look may miss that, and a later one finds it. To ask each holder how cold the chunk is there would be exact, and was not built.
 
 ## etcd's messages
@@ -70,7 +70,7 @@ The first attempt took 908: a watch that was dropped stayed open, since its stre
 
 Slow owners kept their seats, although health marks exist. By reading, both the suspicion and the examination asked whether *most* exchanges were late, and a host that stalls a third of the time is mostly prompt.
 Both now go by the time waited. The verdict is still relative, eight times the others' mean, and one member in eight is marked at most.
-In `stories/gray.rs`, a host that pauses for 120 ms three times a second loses its shards, and no other host's turn then takes 30 ms. Nobody is marked when all are starved.
+In `stories/gray.rs`, a host that pauses for 120 ms three times a second loses its shards, and no other host's turn then takes 30 ms. Nobody is marked when all are starved. The old rule was not run on that story.
 
 ## Three racks
 
