@@ -95,9 +95,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// Three eighths of those that this process may use, from 4 to 16. The others are there for the engines.
+    /// All that this process may use, up to 32. At least 4, since a transfer also waits for its link.
     pub fn default_processors() -> usize {
-        (std::thread::available_parallelism().map_or(1, usize::from) * 3 / 8).clamp(4, 16)
+        std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 32)
     }
 }
 

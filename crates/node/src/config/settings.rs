@@ -69,7 +69,7 @@ pub struct Settings {
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_DATA_DIR", value_name = "PATH")]
     pub data_dir: Option<PathBuf>,
-    /// How many processors fetches from peers may keep busy [default: three eighths of them, from 4 to 16]
+    /// How many processors fetches from peers may keep busy [default: all that it may use, from 4 to 32]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_PROCESSORS", value_name = "COUNT")]
     #[serde(deserialize_with = "text")]

@@ -89,7 +89,7 @@ impl Store {
         fetcher.use_own_fragments(disks.own_fragments());
         let unpacking = Unpacking::new(memory.clone(), fetcher.clone(), config.processors.max(1));
         if config.packing != Packing::Never {
-            memory.start_packing(config.processors.div_ceil(2));
+            memory.start_packing(config.processors.div_ceil(4));
         }
         Ok(Rc::new(Self { memory, fetcher, manifests, possessions, disks, promises, unpacking }))
     }
