@@ -1,5 +1,6 @@
 """What the engines' tests share."""
 
+import mmap
 import os
 import random
 import shutil
@@ -32,6 +33,16 @@ def altered(blocks: Sequence[tk.Block]) -> tuple[list[bytes], list[bytes]]:
     for buffer in buffers:
         buffer[3::4] = buffer[3::4].translate(flip)
     return [block.key for block in blocks], [bytes(buffer) for buffer in buffers]
+
+
+def rot(cluster: tk.LocalCluster, host: int, data: bytes) -> None:
+    """Flips a bit wherever that node's memory has these bytes."""
+    files = Path(f"/proc/{cluster.pid(host)}/fd").iterdir()
+    path = next(it for it in files if "tensorkeel-arena" in os.path.realpath(it))
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as arena:
+        assert arena.find(data) >= 0
+        while (at := arena.find(data)) >= 0:
+            arena[at] ^= 1
 
 
 def is_isolated() -> bool:

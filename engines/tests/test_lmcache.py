@@ -18,7 +18,7 @@ from harness.vllm_server import Vllm
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.memory_management import MemoryObjMetadata, TensorMemoryObj
 from recording import Call, calls, chain
-from support import cluster_of, prompt
+from support import cluster_of, prompt, rot
 from tensorkeel.engines import identity
 from tensorkeel.engines.lmcache import TensorkeelAdapter
 
@@ -111,6 +111,18 @@ def test_objects_larger_than_a_block_outlive_their_node_once_locked(cluster):
         assert reader.load(keys_of(TINY), loaded) == 0
         assert reader.look_up(keys_of(TINY)) == 0
         assert not reader.store(keys_of(TINY), stored)
+
+
+def test_an_object_that_rots_after_its_lookup_is_not_loaded(cluster):
+    stored, loaded = [torch.randn(10_000) for _ in range(2)], [torch.zeros(10_000) for _ in range(2)]
+    with closing(Driver(cluster.socket(0))) as driver:
+        assert driver.store(keys_of(TINY), stored)
+        assert driver.look_up(keys_of(TINY)) == 2
+        rot(cluster, 0, stored[1].numpy().tobytes())
+
+        assert driver.load(keys_of(TINY), loaded) == 1
+        assert torch.equal(loaded[0], stored[0])
+        assert not loaded[1].any()
 
 
 def test_other_weights_and_other_dtypes_get_nothing(cluster):

@@ -1,13 +1,10 @@
 """Copies between a node's memory and a paged cache, on a GPU too if there is one."""
 
-import os
-from pathlib import Path
-
 import pytest
 import tensorkeel as tk
 import torch
 from launches import Launches
-from support import cluster_of
+from support import cluster_of, rot
 from tensorkeel.engines.pages import STAGING_BYTES, Pages, copy_blocks
 
 DEVICES = ["cpu", *["cuda"] * torch.cuda.is_available()]
@@ -82,11 +79,7 @@ def test_a_damaged_block_reaches_no_page():
         for index, row in enumerate(rows.numpy()):
             session.append([b"%d" % index], [row])
         blocks, copies = list(session.resolve()), torch.zeros_like(rows)
-        files = Path(f"/proc/{cluster.pid(0)}/fd").iterdir()
-        with next(it for it in files if "tensorkeel-arena" in os.path.realpath(it)).open("r+b", 0) as arena:
-            os.pwrite(
-                arena.fileno(), b"\0", os.pread(arena.fileno(), 16 << 20, 0).index(rows[1].numpy().tobytes())
-            )
+        rot(cluster, 0, rows[1].numpy().tobytes())
 
         with pytest.raises(tk.Miss):
             Pages([[view]]).load(0, blocks, [0, 1, 2], None)

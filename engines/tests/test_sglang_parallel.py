@@ -11,7 +11,7 @@ from harness.process import running, until
 from harness.sglang_server import Sglang
 from recording import calls
 from safetensors.torch import load_file
-from support import altered, cluster_of, prompt, two_readers
+from support import altered, cluster_of, prompt, rot, two_readers
 from tensorkeel.engines.checkout import checkout
 from test_sglang_identity import ADMIN_KEY, send
 
@@ -51,6 +51,14 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
             until(lambda: own.prefix_len(stored()[before:]) == 20 * 8)
             engine.open("/flush_cache?timeout=60", {}).close()
             assert engine.generate(tokens, cache_salt="tenant:acme") == (cold, 640)
+
+            # Rot in one rank's part ends the prefix of both.
+            block = bytes(own.resolve(stored()[before:])[10 * 8].data)
+            rot(cluster, 0, block[len(block) // 2 :])
+            engine.open("/flush_cache?timeout=60", {}).close()
+            generated, cached = engine.generate(tokens, cache_salt="tenant:acme")
+            assert generated == cold
+            assert cached <= 10 * 32
 
 
 def test_a_change_of_one_ranks_weights_ends_the_sharing_of_all():

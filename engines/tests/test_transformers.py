@@ -12,7 +12,7 @@ import torch
 from harness.models import LINEAR, MAMBA, MLA, TINY, TINY_RETRAINED, WINDOWED
 from harness.process import TIMEOUT_S, until
 from launches import Launches
-from support import altered, cluster_of, prompt
+from support import altered, cluster_of, prompt, rot
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.transformers import Sessions, load
 from transformers import AutoModelForCausalLM, AutoTokenizer
@@ -71,6 +71,16 @@ def test_a_conversation_follows_its_turns_from_host_to_host(sessions, session):
 
         assert take_turn(sessions[turn % 2], history, session) == (expected, cached, True)
         history = expected + prompt(f"turn {turn}", 50)
+
+
+def test_a_block_that_has_rotted_is_computed_and_saved_again(cluster, sessions):
+    first, *_ = take_turn(sessions[0], prompt("rot"))
+    history = first + prompt("more", 50)
+    assert take_turn(sessions[0], history)[1:] == (640, True)
+    rot(cluster, 0, bytes(cluster.connect(0).cache(sessions[0].namespace).read("chat")[20].data))
+
+    assert take_turn(sessions[0], history) == (cold(history), 640, True)
+    assert take_turn(sessions[0], history) == (cold(history), 704, True)
 
 
 def test_the_copies_of_a_turn_do_not_grow_with_its_blocks(sessions):
