@@ -207,3 +207,17 @@ def test_weights_that_have_rotted_are_mended_before_they_are_given(size: int) ->
             flip_a_bit_of(shard[-KIB:], cluster)
             assert client.weights("model", "1").shards["shard"] == shard
         assert client.status()["damaged_chunks"] == 1
+
+
+def test_ranks_that_open_weights_together_share_one_check(two_hosts: tk.LocalCluster) -> None:
+    client, shard = two_hosts.connect(0), os.urandom(5 * MIB)
+    two_hosts.connect(1).publish("model", "1", {"shard": shard})
+    with client.weights("model", "1"):
+        first, second = (client.weights("model", "1", wait=False) for _ in range(2))
+        assert first.shards["shard"] == shard
+        flip_a_bit_of(shard[-KIB:], two_hosts)
+
+        assert len(second.shards["shard"]) == len(shard)
+        assert client.status()["damaged_chunks"] == 0
+        assert client.weights("model", "1").shards["shard"] == shard
+        assert client.status()["damaged_chunks"] == 1

@@ -19,7 +19,7 @@ use tensorkeel_memory::{Joined, PrivateExtent, VersionLock};
 use crate::blocks::Checking;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
-use crate::payload::{on_threads, outcome_of, threads_for};
+use crate::payload::{on_threads, threads_for};
 use crate::pins::Unlisted;
 use crate::tensors::TensorIndex;
 use crate::{Client, DEFAULT_TIMEOUT};
@@ -41,7 +41,7 @@ struct Pinned {
     /// The pin ends with this life of the node, and this does not.
     lock: Arc<VersionLock>,
     /// For each shard, where it lies, once it is known to have arrived.
-    places: Vec<OnceLock<Arc<Place>>>,
+    places: Vec<OnceLock<Place>>,
 }
 
 struct Place {
@@ -216,27 +216,14 @@ impl Weights {
         for (at, pieces) in awaited.into_iter().zip(found) {
             connection.wire.pins.add_weights(opened.pin, &pieces);
             let joined = connection.mapping.join(&pieces)?;
-            let place = Arc::new(Place { pieces, joined });
-            if client.checking != Checking::Never && !self.is_sound(at, &place).await {
-                let shard = &opened.shards[at];
-                connection
-                    .call(Request::Weights(WeightsRequest::Mend(shard.blob)), Effect::Reads, deadline)
-                    .await?;
-                if !self.is_sound(at, &place).await {
-                    return Err(mismatch(shard.name.as_str()));
-                }
+            if client.checking != Checking::Never {
+                // A large model has many shards, so the timeout begins anew for each.
+                let check = Request::Weights(WeightsRequest::Check(opened.shards[at].blob, opened.number));
+                connection.call(check, Effect::Reads, self.deadline()).await?;
             }
-            places[at].get_or_init(|| place);
+            places[at].get_or_init(|| Place { pieces, joined });
         }
         Ok(())
-    }
-
-    async fn is_sound(&self, position: usize, place: &Arc<Place>) -> bool {
-        let (pinned, place) = (self.pinned.clone(), place.clone());
-        let hash = move || {
-            is_blob(pinned.connection.mapping.extent(&place.joined), pinned.opened.shards[position].blob)
-        };
-        outcome_of(tokio::task::spawn_blocking(hash)).await
     }
 }
 
@@ -262,7 +249,8 @@ impl Shard {
     /// Hashes it again, and blocks until that is done. If it no longer matches the manifest, that is an [`Error::Miss`].
     pub fn verify(&self) -> Result<()> {
         let blob = self.pinned.opened.shards[self.position].blob;
-        is_blob(self, blob).then_some(()).ok_or_else(|| mismatch(self.name()))
+        let mismatch = || Error::Miss(format!("shard {} does not match its hash", self.name()));
+        is_blob(self, blob).then_some(()).ok_or_else(mismatch)
     }
 
     /// Maps it once more, for a loader whose model may write to what it is given.
@@ -326,10 +314,6 @@ fn is_blob(bytes: &[u8], blob: Blob) -> bool {
         }
     });
     ChunkHashes::verified(blob, hashes.as_flattened()).is_some()
-}
-
-fn mismatch(shard: &str) -> Error {
-    Error::Miss(format!("shard {shard} does not match its hash"))
 }
 
 fn select(model: &str, version: &str, shards: Option<&[&str]>) -> Result<Selection> {

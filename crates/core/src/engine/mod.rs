@@ -192,7 +192,7 @@ impl Request {
                         | WeightsRequest::OpenUpcoming(_)
                         | WeightsRequest::Describe(..)
                         | WeightsRequest::Await(_)
-                        | WeightsRequest::Mend(_)
+                        | WeightsRequest::Check(..)
                 )
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map | AdminRequest::Timings)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })

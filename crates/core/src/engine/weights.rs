@@ -32,8 +32,9 @@ pub enum WeightsRequest {
     Prunable(ModelName, NonZeroU32),
     /// Asks these nodes which versions they have had rolled out for at least so long. Answered by [`WeightsResponse::InUse`].
     DeclaredFor(ModelName, Vec<Name>, Duration),
-    /// Has the node hash a shard that the caller has pinned, and load again what has rotted. Answered as `Await` is.
-    Mend(Blob),
+    /// Has the node hash what it has not hashed of a pinned shard since the [open with this number](Opened::number), and
+    /// load again what has rotted. Answered as `Await` is.
+    Check(Blob, u64),
 }
 
 /// Some or all shards of a version.
@@ -71,6 +72,8 @@ pub enum WeightsResponse {
 pub struct Opened {
     /// Names the pin.
     pub pin: PinId,
+    /// Which of the node's opens this is.
+    pub number: u64,
     /// The version's own name, even if an alias was asked for.
     pub version: VersionName,
     /// The metadata store could not confirm that the version still exists, or that the alias still names it.

@@ -21,7 +21,11 @@ use crate::saves::Arrivals;
 
 /// Any thread may look shards up.
 #[derive(Debug, Default)]
-pub(super) struct WeightCache(Mutex<HashMap<Blob, Weak<Resident>>>);
+pub(super) struct WeightCache {
+    shards: Mutex<HashMap<Blob, Weak<Resident>>>,
+    /// How many opens engines have begun.
+    opens: Arc<AtomicU64>,
+}
 
 /// One shard's place in memory. Every sealed chunk of it has been verified.
 #[derive(Debug)]
@@ -31,6 +35,11 @@ pub(super) struct Resident {
     /// Set before the first chunk is sealed.
     pub(super) hashes: OnceLock<ChunkHashes>,
     loaded_bytes: AtomicU64,
+    opens: Arc<AtomicU64>,
+    /// For each chunk, how many opens had begun when it last matched its hash.
+    checked_after: Box<[AtomicU64]>,
+    /// Held while it is checked for an engine. The others then find nothing left to do.
+    pub(super) checking: tokio::sync::Mutex<()>,
     /// The topic of each hold.
     holds: Mutex<SmallVec<[Topic; 1]>>,
     chunk_sealed: (Mutex<()>, Condvar),
@@ -38,30 +47,41 @@ pub(super) struct Resident {
 }
 
 impl WeightCache {
+    /// The number of an open that begins now.
+    pub(super) fn begin_open(&self) -> u64 {
+        self.opens.fetch_add(1, Relaxed) + 1
+    }
+
     pub(super) fn get(&self, blob: &Blob) -> Option<Arc<Resident>> {
-        self.0.lock().get(blob)?.upgrade()
+        self.shards.lock().get(blob)?.upgrade()
     }
 
     /// The shards that are here, whole or in part.
     pub(super) fn blobs(&self) -> Vec<Blob> {
-        self.0.lock().iter().filter(|(_, shard)| shard.strong_count() > 0).map(|(blob, _)| *blob).collect()
+        self.shards
+            .lock()
+            .iter()
+            .filter(|(_, shard)| shard.strong_count() > 0)
+            .map(|(blob, _)| *blob)
+            .collect()
     }
 
     /// How much is here of all the shards that are held for any topic of `shard`.
     pub(super) fn loaded_bytes_beside(&self, shard: &Resident) -> u64 {
         let topics = shard.holds.lock().clone();
-        let all = Vec::from_iter(self.0.lock().values().filter_map(Weak::upgrade));
+        let all = Vec::from_iter(self.shards.lock().values().filter_map(Weak::upgrade));
         let beside = all.iter().filter(|it| topics.iter().any(|&topic| it.is_held_for(topic)));
         beside.map(|it| it.loaded_bytes()).sum()
     }
 
     /// Gives each shard its extent, unless it has found one meanwhile. They stay for as long as the result does.
     pub(super) fn insert(&self, shards: impl Iterator<Item = (Blob, Extent)>) -> Vec<Arc<Resident>> {
-        let mut residents = self.0.lock();
+        let mut residents = self.shards.lock();
         residents.retain(|_, shard| shard.strong_count() > 0);
         let place = |(blob, extent)| {
             let known = residents.entry(blob).or_default();
-            let shard = known.upgrade().unwrap_or_else(|| Arc::new(Resident::new(blob, extent)));
+            let shard =
+                known.upgrade().unwrap_or_else(|| Arc::new(Resident::new(blob, extent, self.opens.clone())));
             *known = Arc::downgrade(&shard);
             shard
         };
@@ -84,12 +104,15 @@ impl Arrivals for WeightCache {
 }
 
 impl Resident {
-    fn new(blob: Blob, extent: Extent) -> Self {
+    fn new(blob: Blob, extent: Extent, opens: Arc<AtomicU64>) -> Self {
         Self {
             blob,
             extent,
             hashes: OnceLock::new(),
             loaded_bytes: AtomicU64::new(0),
+            opens,
+            checked_after: (0..blob.chunks()).map(|_| AtomicU64::new(0)).collect(),
+            checking: Default::default(),
             holds: Mutex::default(),
             chunk_sealed: Default::default(),
             completed: Notify::new(),
@@ -135,7 +158,8 @@ impl Resident {
     }
 
     /// Shows a chunk that has been verified to relays and to engines.
-    pub(super) fn seal(&self, mut chunk: ChunkDraft<'_>) {
+    pub(super) fn seal(&self, index: usize, mut chunk: ChunkDraft<'_>) {
+        self.checked_after[index].store(self.opens.load(Relaxed), Relaxed);
         let len = chunk.bytes_mut().len() as u64;
         let last = chunk.seal();
         self.loaded_bytes.fetch_add(len, Relaxed);
@@ -149,8 +173,15 @@ impl Resident {
 
     /// Whether the chunk `index` is here, and no longer matches its hash.
     pub(super) fn is_rotten(&self, index: usize) -> bool {
-        let sealed = self.extent.chunk(index).zip(self.hashes.get());
-        sealed.is_some_and(|(chunk, hashes)| !hashes.verify(index, chunk))
+        let Some((chunk, hashes)) = self.extent.chunk(index).zip(self.hashes.get()) else { return false };
+        let (opens, is_sound) = (self.opens.load(Relaxed), hashes.verify(index, chunk));
+        self.checked_after[index].store(if is_sound { opens } else { 0 }, Relaxed);
+        !is_sound
+    }
+
+    /// The chunks that have not matched their hashes since the open with this number began.
+    pub(super) fn unchecked_since(&self, open: u64) -> Vec<usize> {
+        (0..self.blob.chunks()).filter(|&index| self.checked_after[index].load(Relaxed) < open).collect()
     }
 
     /// Takes the chunk `index` for missing if it is rotten. Those who have pinned the shard see it mended in place.

@@ -152,7 +152,7 @@ impl Lane {
                 shard.hashes.get_or_init(|| file.hashes().clone());
                 if let Some(mut chunk) = self.draft(shard, index)? {
                     chunk.bytes_mut().copy_from_slice(&bytes);
-                    shard.seal(chunk);
+                    shard.seal(index, chunk);
                 }
                 let _ = hand_back.send(bytes);
             }
@@ -227,7 +227,7 @@ impl Lane {
                 if Safeguard::VerifyRelayed.is_on() && !hashes.verify(index, chunk.bytes_mut()) {
                     return Err(wrong("a chunk"));
                 }
-                shard.seal(chunk);
+                shard.seal(index, chunk);
             }
             None => read(&mut vec![0; len])?,
         }

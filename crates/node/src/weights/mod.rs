@@ -86,10 +86,10 @@ struct Opening {
 }
 
 impl Opening {
-    fn pin(mut self, engine: &Engine) -> Result<WeightsResponse> {
+    fn pin(mut self, engine: &Engine, number: u64) -> Result<WeightsResponse> {
         let (version, stale, shards) = (self.version.clone(), self.stale, std::mem::take(&mut self.shards));
         let bytes = shards.iter().map(|shard| shard.blob.len).sum();
-        Ok(WeightsResponse::Opened(Opened { pin: engine.pin(self, bytes)?, version, stale, shards }))
+        Ok(WeightsResponse::Opened(Opened { pin: engine.pin(self, bytes)?, number, version, stale, shards }))
     }
 }
 
@@ -181,11 +181,15 @@ impl Weights {
         deadline: Instant,
     ) -> Result<WeightsResponse> {
         Ok(match request {
-            WeightsRequest::Open(selection) => self.open(&selection, deadline).await?.pin(engine)?,
+            WeightsRequest::Open(selection) => {
+                let number = self.cache.begin_open();
+                self.open(&selection, deadline).await?.pin(engine, number)?
+            }
             WeightsRequest::OpenUpcoming(selection) => {
+                let number = self.cache.begin_open();
                 let (located, begun) =
                     upcoming::wait_for(self, engine.presence(), &selection, deadline).await?;
-                self.open_located(&selection, located, begun, deadline).await?.pin(engine)?
+                self.open_located(&selection, located, begun, deadline).await?.pin(engine, number)?
             }
             WeightsRequest::Describe(model, version) => {
                 let located = self.saves.locate(&model, &version, deadline).await?;
@@ -193,8 +197,8 @@ impl Weights {
                 WeightsResponse::Described(located.upload.version, manifest.shards().to_vec())
             }
             WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
-            WeightsRequest::Mend(blob) => {
-                self.scrub_now(blob, deadline).await;
+            WeightsRequest::Check(blob, open) => {
+                self.check(blob, open, deadline).await?;
                 WeightsResponse::Places(self.arrival(&[blob], deadline).await?)
             }
             WeightsRequest::DeclaredFor(model, nodes, age) => {

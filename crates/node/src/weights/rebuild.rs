@@ -109,7 +109,7 @@ fn apply(base: &Resident, patches: &[Arc<Resident>], shard: &Resident) -> io::Re
             if Safeguard::VerifyRelayed.is_on() && !hashes.verify(index, bytes) {
                 return Err(io::Error::other("its base or a patch has changed in memory"));
             }
-            shard.seal(chunk);
+            shard.seal(index, chunk);
         }
     }
     Ok(())

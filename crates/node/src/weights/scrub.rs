@@ -6,9 +6,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES};
+use tensorkeel_core::{Error, Result};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Weights;
 use crate::scrubber::{SLICE_BYTES, pause};
@@ -34,12 +36,18 @@ impl Weights {
         }
     }
 
-    /// Reads a shard that an engine has found damaged.
-    pub(super) async fn scrub_now(&self, blob: Blob, deadline: Instant) {
-        let mut rest = 0..self.cache.get(&blob).map_or(0, |_| blob.chunks());
-        while !rest.is_empty() && Instant::now() < deadline {
-            self.scrub_slice(rest.by_ref().take(SLICE_CHUNKS).map(|index| (blob, index)).collect()).await;
-        }
+    /// Reads what has not been read of a shard since the `open` with this number, and has any rot mended.
+    ///
+    /// A model's ranks open it at about the same time, so one pass serves them all.
+    pub(super) async fn check(&self, blob: Blob, open: u64, deadline: Instant) -> Result<()> {
+        let Some(shard) = self.cache.get(&blob) else { return Ok(()) };
+        let late = || Error::Unavailable("the weights could not be checked in time".into());
+        let _alone = timeout_at(deadline, shard.checking.lock()).await.map_err(|_| late())?;
+        let due = shard.unchecked_since(open);
+        let slices = due.chunks(SLICE_CHUNKS).take_while(|_| Instant::now() < deadline);
+        let read = |slice: &[usize]| self.scrub_slice(slice.iter().map(|&index| (blob, index)).collect());
+        let done = stream::iter(slices).map(read).buffer_unordered(self.processors).count().await;
+        (done == due.len().div_ceil(SLICE_CHUNKS)).then_some(()).ok_or_else(late)
     }
 
     async fn scrub_slice(&self, mut chunks: Vec<(Blob, usize)>) {
