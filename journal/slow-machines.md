@@ -58,12 +58,14 @@ They were 20 of a calm turn's 40 messages, and went mostly to a few hosts. Each 
 To spare that, a node pinged all those holders, which needed links to them. But the first look always asked, and so did every look while drives evict.
 
 Now one holder speaks for a group, and in a large cluster nobody is pinged for it. `estuary` on 48 hosts with eight seats, for 30 s, went from **32.3 to 21.6 messages a turn**, in one run of each. The second build also had that day's other changes. `Locate` is now 1.4 of them.
+`harbor` on 50 hosts by keys, at three tenths of its load on a starved machine, went from 72.9 to 35.4, with puts that announce less. Upkeep counts threefold there. At full load both builds shed turns, so **the goal of 21 is not shown.**
 The price: if only some holders have evicted a chunk, a look may miss that, and a later one finds it. To ask each holder how cold the chunk is there would be exact, and was not built.
 
 ## etcd's messages
 
 Each change went to each of 1,152 watches. A watch that starts in the past gets all that it has missed in one message, so a node now closes its watch during a burst.
-On a real etcd, one node heard of 600 joins in 42 messages. No fleet's start was measured, and its 8,000 commits remain.
+On a real etcd, one node heard of 600 joins in 42 messages. A start of 300 nodes with drives and 32 seats took **39,000 and 41,000 messages, against 215,000 and 173,000** at 98f251a8, in two pairs on a busy machine.
+Its 900 to 1,200 commits and 35 to 40 MB have not changed. A start of 1,152 was not run.
 The first attempt took 908: a watch that was dropped stayed open, since its stream of requests never ended. That leak was there before, for each lost watch.
 
 ## Hosts that stall
