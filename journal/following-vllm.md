@@ -31,6 +31,24 @@ What 0.36 offers:
 Wrong guesses: a function that `collective_rpc` runs is given a wrapper of the worker, so the first search for foreign classes found none, and its test failed.
 0.36's direct reload refuses the CPU's packed weights with or without us, so the tests reload by layers.
 
+## What the connector costs
+
+`engines/connector_cost.py`, in ms, on four cores of a machine at a load of 90. So only large differences count. The column for 98f251a8 is the tester's, on another day.
+
+| | 98f251a8: with us, alone | now: with us, alone |
+|---|---|---|
+| first token, idle engine | 80, 28 | 31.4, 30.1 |
+| first token, 100,000 tokens that vLLM holds | 215, 130 | 262 (186 to 301), 248 (209 to 386) |
+| p99 gap between tokens, five arrivals a second | 39, 21 | 37.5, 25.5 |
+
+## Places, siblings and shares
+
+- A request that finds all sixteen places taken looks with a fetch limit of 0. If nothing is shed, that is its answer. A new prompt beside 24 slow fetches took 0.03 s, as alone, and had taken 4 s.
+  Counting by `prefix_len` first would have cost each request a round trip, and cannot tell local blocks from remote ones.
+- A request waits for another's load only if they have half of the longer in common. Waiting for any common first block would put a short request behind a long one with the same system prompt.
+- No estimate of how soon computing would be is made. `fetch_limit` remains the owner's way to say that.
+- Replicas each check a share, and the scheduler compares what they read. An independent tester (a model) saw that a second try compared nothing, so versions are now compared on every load.
+
 ## Which model this is
 
 A look cannot be right: a write can come and go between two. So the rule is now about who can write. A plain server's weights change only by a call to its core, and all tensors are read after each.

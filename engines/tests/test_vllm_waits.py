@@ -5,7 +5,8 @@ from unittest.mock import MagicMock
 
 import pytest
 from tensorkeel.engines.vllm import connector, scheduler
-from tensorkeel.engines.vllm.messages import Checked, Found, Reports
+from tensorkeel.engines.vllm.messages import Checked, Found, Load, Reports
+from tensorkeel.engines.vllm.worker import Peers, Worker
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.outputs import KVConnectorOutput
@@ -128,6 +129,22 @@ def test_a_load_that_ranks_have_checked_in_shares_fails_unless_they_have_read_th
 
     failed = [call.args for call in engine._follower.scheduler._handle_failed_recving.mock_calls]
     assert failed == ([] if places == (7, 7) else [({"one"},)])
+
+
+def test_replicas_tell_their_versions_also_when_each_checks_all(monkeypatch):
+    monkeypatch.setattr("tensorkeel.places", len)
+
+    def told(*batches):
+        held = MagicMock()
+        held.batches.return_value = [[SimpleNamespace(version=it) for it in batch] for batch in batches]
+        worker = Worker(
+            MagicMock(), "", connector.Groups(32), MagicMock(), True, bool, Peers("a", (0, 2), "b")
+        )
+        worker._load(Load(0, "one", 0, [5, 6], {}, is_retry=True), held, None)
+        worker.close()
+        return worker.reports().checked
+
+    assert told([b"1", b"2"]) == told([b"1"], [b"2"]) != told([b"1", b"3"])
 
 
 def test_ranks_that_each_have_a_scheduler_are_refused():

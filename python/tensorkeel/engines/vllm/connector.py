@@ -309,7 +309,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         writes = transfer.is_kv_producer
         own = members[rank % len(members)]
         alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
-        peers = Peers(alike[0], (alike.index(own.name), len(alike)))
+        replicas = f"{namespace} {part.rank}" if self._kv_cache_config.kv_tp_replicas > 1 else None
+        peers = Peers(alike[0], (alike.index(own.name), len(alike)), replicas)
         self._worker = Worker(
             layer,
             namespace,

@@ -92,11 +92,14 @@ class Found(NamedTuple):
 
 
 class Checked(NamedTuple):
-    """A worker has checked only its share of a load. That is sound if its ``peers`` read the same places."""
+    """A digest of what a worker has loaded. The load fails unless its ``peers`` have the same.
+
+    For those that divide the checking it covers the places that they read, and for replicas the versions.
+    """
 
     request_id: str
     peers: str
-    places: int
+    digest: int
 
 
 class Saved(NamedTuple):

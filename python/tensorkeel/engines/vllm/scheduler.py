@@ -65,7 +65,7 @@ class _Stay:
 class _Loading:
     keys: dict[int, bytes]
     """By their positions."""
-    places: dict[str, set[int]] = field(default_factory=dict)
+    digests: dict[str, set[int]] = field(default_factory=dict)
     """See `Checked`."""
     has_ended: bool = False
 
@@ -207,11 +207,11 @@ class Scheduler:
         self.count("tensorkeel_loaded_tokens", external_tokens)
 
     def end_loads(self, request_ids: set[str]) -> set[str]:
-        """Returns those of which some bytes may be unchecked, since ranks have read different copies."""
+        """Returns those that must fail, since their ranks have read different copies or versions."""
         ended = {name: self._loading.pop(name) for name in request_ids & self._loading.keys()}
         for loading in ended.values():
             loading.has_ended = True
-        return {name for name, it in ended.items() if any(len(places) > 1 for places in it.places.values())}
+        return {name for name, it in ended.items() if any(len(seen) > 1 for seen in it.digests.values())}
 
     def finished(self, request: Any) -> bool:
         """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
@@ -247,8 +247,8 @@ class Scheduler:
 
     def hear(self, reports: Reports) -> None:
         """Takes in what the workers have finished."""
-        for request_id, peers, places in reports.checked:
-            self._loading[request_id].places.setdefault(peers, set()).add(places)
+        for request_id, peers, value in reports.checked:
+            self._loading[request_id].digests.setdefault(peers, set()).add(value)
         for found in reports.found:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)

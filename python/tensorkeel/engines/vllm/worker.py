@@ -1,5 +1,6 @@
 """A worker's half of the connector. It carries out orders on threads, and answers each whatever happens."""
 
+import hashlib
 import logging
 import time
 from collections.abc import Callable
@@ -35,6 +36,8 @@ class Peers(NamedTuple):
 
     name: str = ""
     share: tuple[int, int] = (0, 1)
+    replicas: str | None = None
+    """The name of those on all hosts, if there are several. They must load the same versions."""
 
 
 @dataclass
@@ -189,15 +192,21 @@ class Worker:
     def _load(self, load: Load, held: Prefix, after: Any) -> None:
         succeeded, share = False, (0, 1) if load.is_retry else self._peers.share
         try:
-            loaded = places = 0
+            loaded, places, versions = 0, 0, hashlib.sha256()
             for blocks in held.batches(load.first, load.first + len(load.pages)):
                 pages = load.pages[loaded : loaded + len(blocks)]
                 self._pages.load(self._groups.full, blocks, pages, after, share)
                 loaded, places = loaded + len(blocks), (places + tk.places(blocks)) % 2**64
+                if self._peers.replicas:
+                    versions.update(b"".join(block.version for block in blocks))
             for group, pages in load.checkpoint.items():
                 self._pages.load(group, held.pages_of_checkpoint(group)[-len(pages) :], pages, after)
+            # Before the load's end, so that the scheduler has them by then.
+            if self._peers.replicas:
+                self._checked.put(
+                    Checked(load.request_id, self._peers.replicas, int.from_bytes(versions.digest()))
+                )
             if share[1] > 1:
-                # Before the load's end, so that the scheduler has it by then.
                 self._checked.put(Checked(load.request_id, self._peers.name, places))
             succeeded = True
         finally:
