@@ -18,7 +18,16 @@ The machine had a load average of 100 to 200. So these are seconds of processor 
 
 A profile shows no hashing in the ranks on a new host. What is left is their calls, one for each chunk.
 
-RESULTS
+With chunks of 32 MiB and default settings, at 6.4 GB (`--blocks 3050`), in six turns at a load average of 110:
+
+| | s/GB in all processes | the wait, ms | the goal |
+|---|---|---|---|
+| at home, held by the engine | 0.004 | 15 to 44 | 15 ms |
+| at home, all loaded | 0.08 | 236 to 436 | 90 ms |
+| on a new host | 0.38, 0.37 | 721 to 1,078 | 280 ms, 0.38 s/GB |
+
+**The waits miss their goals here, and were not measured on a quiet machine.** The processor time of a loaded turn at home would take eight free cores 65 ms, and that of a fetch 230.
+With `processors = 4`, the former default on eight cores, the fetch took 811 to 971 ms, so this machine showed no gain from using all eight. A quieter one had, before these changes: 300 ms against 374.
 
 ## Checking on load
 
@@ -68,7 +77,14 @@ A prototype compared the engine's clock with the node's instead.
 A rank cannot check only what it loads: engines hand it whole tensors, and its slices are strided through them. So the node checks, and remembers for each chunk after which open it did.
 Ranks that have opened a model together share one pass, and a version that has just been fetched needs none. The price is that the pass takes the node's processors, and has a timeout for each shard.
 
-WEIGHTS
+Eight processes opened 0.5 GB that was in memory, on eight busy cores, three times:
+
+| for each GB | the ranks, s | the node, s | the wait, ms |
+|---|---|---|---|
+| each rank hashes | 2.2 to 2.3 | 0.02 | 642 to 697 |
+| the node hashes | 0.02 | 0.28 | 179 to 199 |
+
+The goal is 40 ms, which that pass would take on eight free cores. That was not measured.
 
 ## What failed
 
