@@ -45,6 +45,7 @@ Wrong guesses: a function that `collective_rpc` runs is given a wrapper of the w
 
 - A request that finds all sixteen places taken looks with a fetch limit of 0. If nothing is shed, that is its answer. A new prompt beside 24 slow fetches took 0.03 s, as alone, and had taken 4 s.
   Counting by `prefix_len` first would have cost each request a round trip, and cannot tell local blocks from remote ones.
+- With streams that wait by progress, all of 40 sessions that need 20 s of the link hit. Nine had.
 - A request waits for another's load only if they have half of the longer in common. Waiting for any common first block would put a short request behind a long one with the same system prompt.
 - No estimate of how soon computing would be is made. `fetch_limit` remains the owner's way to say that.
 - Replicas each check a share, and the scheduler compares what they read. An independent tester (a model) saw that a second try compared nothing, so versions are now compared on every load.

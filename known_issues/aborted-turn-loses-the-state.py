@@ -30,6 +30,8 @@ def main():
         if not IS_CONTROL:
             saved = engine.metric("tensorkeel_saved_pages_total")
             body = {"model": "model", "prompt": history + prompt("long", 3300), "session_id": "chat"}
+            # Otherwise nothing of so small a model would be saved before the prompt's end.
+            body["kv_transfer_params"] = {"do_remote_decode": True}
             text = json.dumps(body | {"stream": True}).encode()
             head = b"POST /v1/completions HTTP/1.1\r\nHost: engine\r\nContent-Type: application/json\r\n"
             watch = cluster.connect(0).cache(engine.namespaces[0]).watch()
