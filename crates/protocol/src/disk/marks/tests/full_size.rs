@@ -1,14 +1,17 @@
-//! One holder at a real host's counts. All that it times is done under the lock that the control thread takes.
+//! One holder at a real host's counts. The slices that it times are done under the lock that the control thread takes.
 //!
 //!     FRAGMENTS=10000000 cargo test --release -p tensorkeel-protocol --lib -- --ignored --nocapture full_size
 
-#![allow(clippy::disallowed_methods, reason = "it measures, and decides nothing by the time")]
-
-use std::time::Instant;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::*;
 
 const CHUNKS_A_RECORD: u32 = 100;
+
+/// That of this thread, so other work on the machine counts little.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
 
 /// How long each slice of one job has taken.
 #[derive(Default)]
@@ -16,8 +19,8 @@ struct Slices(Vec<Duration>);
 
 impl Slices {
     fn time<T>(&mut self, slice: impl FnOnce() -> T) -> T {
-        let (began, outcome) = (Instant::now(), slice());
-        self.0.push(began.elapsed());
+        let (began, outcome) = (processor_time(), slice());
+        self.0.push(processor_time() - began);
         outcome
     }
 
@@ -50,9 +53,9 @@ fn a_holder_of_full_size() {
         let (id, position) = (FragmentId { chunk, ..example.id }, number % CHUNKS_A_RECORD);
         (Stored { id, position, ..example.clone() }, key((number / CHUNKS_A_RECORD).into()), Age::default())
     };
-    let began = Instant::now();
+    let began = processor_time();
     world.holder.found(world.now, found.into_iter().map(label));
-    println!("{fragments} fragments are found in {:.1?}, before the holder serves", began.elapsed());
+    println!("{fragments} fragments are found in {:.1?}, before the holder serves", processor_time() - began);
     for record in 0..fragments / CHUNKS_A_RECORD {
         let chunks = Vec::from_iter((0..CHUNKS_A_RECORD).map(|at| record * CHUNKS_A_RECORD + at));
         let used = Time(Duration::from_micros(record.into()));
