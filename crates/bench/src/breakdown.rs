@@ -320,24 +320,31 @@ fn spreads(tails: &[&Turns]) -> Vec<Spread> {
 
 /// Also gives the share of `turns` that have records.
 fn waited_for(turns: &[&TurnRecord], hosts: &[&HostUsage]) -> (Vec<Waited>, f64) {
-    let mut is_recorded = HashMap::from_iter(turns.iter().map(|turn| (turn.request_id, false)));
-    let mut sums = BTreeMap::<_, u64>::new();
-    for call in hosts.iter().flat_map(|host| &host.calls) {
-        let Some(is_recorded) = is_recorded.get_mut(&call.request_id) else { continue };
-        *is_recorded = true;
-        call.waits.iter().for_each(|wait| *sums.entry((wait.cause, wait.node)).or_default() += wait.took_us);
+    let mut counted_until = HashMap::from_iter(turns.iter().map(|turn| (turn.request_id, None)));
+    let mut calls = Vec::from_iter(hosts.iter().flat_map(|host| &host.calls));
+    calls.sort_by_key(|call| call.began_us);
+    let mut sums = BTreeMap::<_, f64>::new();
+    for call in calls {
+        let Some(until) = counted_until.get_mut(&call.request_id) else { continue };
+        // Ranks call side by side, so a call counts only for the share of its time that no earlier one covers.
+        let (from, end) = (call.began_us.max(until.unwrap_or(0)), call.began_us + call.took_us);
+        let share = end.saturating_sub(from) as f64 / call.took_us.max(1) as f64;
+        *until = Some(end.max(from));
+        call.waits.iter().for_each(|wait| {
+            *sums.entry((wait.cause, wait.node)).or_default() += wait.took_us as f64 * share
+        });
     }
     let names = HashMap::from_iter(hosts.iter().map(|host| (NodeKey::of(&host.node), &host.node)));
     let name = |key: NodeKey| names.get(&key).map_or(format!("{:x}", key.0), |name| name.to_string());
     let count = turns.len().max(1) as f64;
-    let waited = |((cause, node), us): ((_, Option<_>), u64)| Waited {
+    let waited = |((cause, node), us): ((_, Option<_>), f64)| Waited {
         cause,
         node: node.map(name),
-        ms: us as f64 / 1e3 / count,
+        ms: us / 1e3 / count,
     };
     let mut waited = Vec::from_iter(sums.into_iter().map(waited));
     waited.sort_by(|a, b| b.ms.total_cmp(&a.ms));
-    (waited, is_recorded.values().filter(|it| **it).count() as f64 / count)
+    (waited, counted_until.values().flatten().count() as f64 / count)
 }
 
 fn list(items: impl IntoIterator<Item = String>) -> String {
@@ -383,10 +390,17 @@ mod tests {
         let call = |request_id| {
             let node = Some(NodeKey::of(&Name::new("n3").unwrap()));
             let waits = vec![Wait { cause: Cause::Source, node, after_us: 0, took_us: 900_000 }];
-            CallRecord { request_id, call: "resolve".into(), session: None, began_us: 0, took_us: 0, waits }
+            CallRecord {
+                request_id,
+                call: "resolve".into(),
+                session: None,
+                began_us: 0,
+                took_us: 950_000,
+                waits,
+            }
         };
-        let hosts =
-            (0..10).map(|it| host(it, if it == 9 { [1000, 999, 990].map(call).into() } else { Vec::new() }));
+        let hosts = (0..10)
+            .map(|it| host(it, if it == 9 { [1000, 1000, 999, 990].map(call).into() } else { Vec::new() }));
 
         let it = breakdown(&Vec::from_iter((1..=1000).map(turn)), &Vec::from_iter(hosts));
 
