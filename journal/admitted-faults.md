@@ -43,7 +43,7 @@ Each is described as it was then, and some rows overlap.
 | repair-evicts-idle-sessions | If no host has room, or room within the quota, a repair evicts the idlest sessions from the drives | no bug | By reading: a full drive evicts its idlest sessions, and 0.1.0's docs/disks.md gives what a repair brings a place in that order. No page promises a repair without eviction |
 | small-drives-evict-beside-room | With no more hosts than fragments, or a few large hosts among many small ones, the small drives evict while others have room | open | `small-drives-evict-beside-room` |
 | crash-forgets-order-of-reads | A node that crashes or drops its copy before its round of 30 s reports none of its reads, so full drives may evict a prompt that is in use before idle sessions | open | `crash-forgets-order-of-reads` |
-| put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | open | `put-for-reused-name-is-freed` |
+| put-for-reused-name-is-freed | An acknowledged put for a session whose name was freed and used again goes with the earlier session if its host could not reach that shard | fixed | `a_put_to_a_silent_shard_is_for_the_session_that_has_the_name_now` |
 | repair-may-miss-a-chunk | A chunk once stayed unrepaired after a host was lost during a partition; that code is gone, but the cause was never traced | no bug | It did not happen in two tries on six hosts, of which one was lost during a partition. All 120 sessions got their parity back, and were read from the drives |
 | stalled-publisher-delays-repair | A stalled publisher keeps its claim on disk space for up to 120 s, and repairs that fit nowhere keep taking turns, so a version stays on one copy for one or more `repair_after` (29 s instead of 2) and other publishes get `Full` | not yet tried |  |
 | healthy-shard-waits-for-etcd | If etcd fails between the seal and the swap of a handover, that shard answers nothing until etcd is back | open | `healthy-shard-waits-for-etcd` |

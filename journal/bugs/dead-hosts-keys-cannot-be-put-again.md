@@ -15,4 +15,4 @@ The backup must know that it is one. The owner remembers the last entry by which
 
 **Wrong guesses.** To count no put as a removal is simpler. But a host that was only cut off would then recover the earlier version, and serve it from its own memory.
 
-**What is left.** Keys that a healthy home has evicted still wait: `evicted-keys-cannot-be-put-again`. Their holders have all denied having them, so the append could say so, as the collector's free does. That was not tried.
+**Since then** [a put removes nothing](../plain-puts.md), so none waits for a backup, and this rule has gone.

@@ -6,7 +6,7 @@
 
 **Cause.** A lost shard leaves out the chains of its last backup. That came with the fix for `dead-hosts-keys-cannot-be-put-again`.
 
-**Fix.** None yet. These were weighed by reading, and none was built. The backup sees the same whether its owner has died, or has gone on without it and replaced one of its chains.
+**Earlier options.** These were weighed by reading, and none was built. The backup sees the same whether its owner has died, or has gone on without it and replaced one of its chains.
 
 | considered | why not |
 |---|---|
@@ -16,7 +16,9 @@
 | Pass over a backup only after some seconds of silence, and recover if both others refused connections sooner | It helps only where processes crash on hosts that live, and makes recovery rest on clocks |
 | Have the putter remember whom it passed over | It may be one of the two that died |
 
-**Test.** `known_issues/healthy-hosts-puts-go-with-two-others.py` is expected to fail.
+**Fixed** by [plain puts](../plain-puts.md): no put replaces anything, so a backup recovers every chain.
+
+**Test.** The story `a_healthy_host_keeps_its_puts_when_the_other_two_of_their_shard_crash`.
 
 **Cost.** None.
 

@@ -6,4 +6,6 @@
 
 **Cause.** A put that cannot ask is [bound to the session](../attachments.md) that its host last knew. Release 0.1.0 promised that it is the new session's.
 
-**Test.** `known_issues/put-for-reused-name-is-freed.py`, which is expected to fail. If the name is not freed, all three are found. No fix was tried.
+**Fixed** by [plain puts](../plain-puts.md): such a put asks the shard's backups which session has the name. If none of them answers or knows, it is still taken for the earlier one's.
+
+**Test.** The story `a_put_to_a_silent_shard_is_for_the_session_that_has_the_name_now`.

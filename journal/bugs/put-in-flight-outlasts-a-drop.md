@@ -6,4 +6,6 @@
 
 **Cause.** A drop is no fence, so a write that a node still retries lands after it.
 
-**Test.** `known_issues/put-in-flight-outlasts-a-drop.py`, which is expected to fail. Its control drops five seconds later.
+**Fixed** by [plain puts](../plain-puts.md): before it lists anything, a drop has every node wait for its puts. It names those that do not answer.
+
+**Test.** The story `a_drop_waits_for_the_puts_that_a_host_still_has_under_way`.

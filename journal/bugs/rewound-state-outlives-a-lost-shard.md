@@ -6,4 +6,6 @@
 
 **Cause.** The loss unbinds the state's chain. `AttachedTo::consequence` takes `Superseded` about an unbound chain for a reason to bind it, and `confirm_alone` then serves the hit.
 
-**Test.** `known_issues/rewound-state-outlives-a-lost-shard.py`, which is expected to fail. If no host is killed, no state is served. No fix was tried.
+**Fixed** by [plain puts](../plain-puts.md): the state lies in its session's slot, and the append that cuts off its anchor removes it.
+
+**Test.** The story `a_rewind_removes_a_milestone_also_after_its_shard_was_lost`.

@@ -86,23 +86,23 @@ class Cache(CacheHandle):
         # whenever you do. The node otherwise guesses it, and `workday` by keys had about the same tail either
         # way (journal/one-store.md).
         after: bytes | None = None,
-        # This lets a free remove what was put for its session. Off because such a put takes three more
-        # commits, and each hit one (journal/attachments.md). Use it for blocks that must not outlive the
+        # This lets a free remove what was put for its session. Off because each hit then takes a commit,
+        # and no other put shares it (journal/plain-puts.md). Use it for blocks that must not outlive the
         # session. The gain was not measured.
         freed_with: tuple[str, str] | None = None,
         timeout: float | None = None,
     ) -> list[bytes]:
         """Stores each block unless its key has one, and returns the version that each key then has.
 
-        Among puts that begin at the same key, the first version wins. The blocks may be evicted at any time,
-        the last first. After `Unconfirmed`, any of them may have been stored.
+        Among puts that begin at the same key, the first version wins, unless there are faults. The blocks may
+        be evicted at any time, the last first. After `Unconfirmed`, any of them may have been stored.
 
         ``after`` is the key that the first of them follows in its prefix, which lets the node keep a
         conversation's blocks together. A wrong, unknown or evicted key costs only time or a miss.
 
         ``freed_with`` is the namespace and the name of a session that has been opened. Its `free` removes
-        what this stores, unless a put for another session or for none has named any of the same keys.
-        ``after`` is then ignored. The session is that of this cache's tenant.
+        what this stores. Each key then gets this version, beside any that other puts have given it, and
+        ``after`` is ignored. The session is that of this cache's tenant.
         """
         return self._native.put(keys, buffers, after, freed_with, timeout).wait()
 

@@ -57,7 +57,7 @@ class Turn(TurnHandle):
 
         They replace whatever the session has from there. Earlier blocks that `resolve` found by their keys
         join the session in the same commit. If `fell_back` is true afterwards, the blocks were put instead.
-        If a shard that the put needs is down too, it returns no versions, and `unsaved` counts the blocks.
+        If no shard takes that put, it returns no versions, and `unsaved` counts the blocks.
         ``state`` is as for `Session.append`.
         """
         return self._native.append(keys, buffers, at, state, timeout).wait()

@@ -15,7 +15,7 @@ use crate::{Blocks, Cache, Stream};
 impl Cache {
     /// Stores each block unless its key has one, and returns the version that each key then has.
     ///
-    /// Among puts that begin at the same key, the first version wins. The blocks may be evicted at any time, the
+    /// Among puts that begin at the same key, the first version wins, unless there are faults. The blocks may be evicted at any time, the
     /// last first. After `Unconfirmed`, any of them may have been stored.
     pub async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         self.put_after(None, blocks).await
@@ -32,12 +32,12 @@ impl Cache {
         self.put_with(after, blocks, None).await
     }
 
-    // This lets a free remove what was put for its session. Off because such a put takes three more
-    // commits, and each hit one (journal/attachments.md). Use it for blocks that must not outlive the
+    // This lets a free remove what was put for its session. Off because each hit then takes a commit,
+    // and no other put shares it (journal/plain-puts.md). Use it for blocks that must not outlive the
     // session. The gain was not measured.
     /// As [`Self::put`], for blocks that belong to the session `name` in `namespace`, which has been opened.
     ///
-    /// Its free removes those that this stores, unless a put for another session or for none has named any of their keys.
+    /// Its free removes them. Each key gets this version, beside any that other puts have given it.
     /// The session is that of this cache's tenant.
     pub async fn put_for(
         &self,

@@ -43,9 +43,6 @@ pub struct ChunkRef {
     pub first_key: KeyHash,
     /// The drives that it was meant for when it was appended. That is a hint, and is left out of comparisons.
     pub stripe: Option<Stripe>,
-    /// If a put began with it: a generation of its first key's shard, no later than the one in which it won that key.
-    /// It is left out of comparisons too.
-    pub claimed_in: Option<NonZeroU32>,
     /// So is this.
     pub cut: Cut,
     /// It is a hybrid model's state, which is written late. That too is left out of comparisons.
@@ -82,7 +79,6 @@ impl ChunkRef {
             bytes: blocks.iter().map(|block| block.len).sum(),
             first_key: KeyHash::of(blocks[0].key.as_bytes()),
             stripe: None,
-            claimed_in: None,
             cut: Cut::default(),
             is_state: false,
         }
@@ -96,7 +92,6 @@ impl ChunkRef {
             bytes,
             first_key: KeyHash::of(&id.0.0),
             stripe: None,
-            claimed_in: None,
             cut: Cut::default(),
             is_state: false,
         }

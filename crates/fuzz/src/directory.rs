@@ -50,7 +50,6 @@ static FOUNDED: LazyLock<(Fleet, Words)> = LazyLock::new(|| {
         .with(ReplicaId::from(config))
         .with(state)
         .with(state.sessions().next().unwrap().1)
-        .with(state.links())
         .with(ShardState::empty(1));
     (fleet, words)
 });

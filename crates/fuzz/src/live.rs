@@ -14,7 +14,7 @@ use tensorkeel_core::{
 use tensorkeel_node::Settings;
 use tensorkeel_protocol::directory::{Message, ReplicaId};
 use tensorkeel_protocol::disk::{Claim, FragmentId, Layout, RecordKey, Stored, stripe_of};
-use tensorkeel_protocol::state::{Command, Link, LinkOp, RequestId, SessionOp};
+use tensorkeel_protocol::state::{Command, NewChain, RequestId, SessionOp};
 use tensorkeel_transport::Channel;
 use tokio::runtime::Runtime;
 
@@ -126,7 +126,6 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
     let lure = [encode((Channel::Directory, &create)), encode(prefetch), encode(&described)];
 
     let (head, epoch) = (KeyId::of(&namespace, b"k"), session.handle().epoch);
-    let link = Link { chain: head, epoch };
     let fragment = Layout::default().on_hosts(2).fragments().next().unwrap();
     let fragment = FragmentId { chunk: ChunkId::of([block.version]), fragment };
     let stored = Stored {
@@ -145,8 +144,7 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
         .with(request(2))
         .with(request(3))
         .with(SessionId::chain(&namespace, head))
-        .with(Command::Link(namespace.clone(), LinkOp::Claim(absent_key, link)))
-        .with(link)
+        .with(SessionOp::CreateChain(Box::new(NewChain { chunks: vec![chunk], ..NewChain::default() })))
         .with((Channel::Prefixes, 0u8, Some(0u64)))
         .with(ask(Channel::Manifests))
         .with(ask(Channel::Possession))

@@ -36,7 +36,6 @@ static WORDS: LazyLock<Words> = LazyLock::new(|| {
         .with(Stamp { generation: 1, index: 1 })
         .with(&reply)
         .with(reply.session.unwrap())
-        .with(state.links())
         .with(state)
 });
 

@@ -73,22 +73,6 @@ pub enum Safeguard {
     InquiriesYield,
     /// A move commits only if its last copy has every block that is due.
     CopyBeforeCommit,
-    /// A put is appended to a chain only once it has its first key's link.
-    LinkBeforeAppend,
-    /// A key has a link or a chain, and never both.
-    LinkExcludesChain,
-    /// A link is removed only once its append can no longer land.
-    FenceBeforeUnlink,
-    /// A removal takes only the link that it names.
-    RemovalsNameLinks,
-    /// A chunk is replaced only if it cannot be had once its chain has been opened.
-    RecoverBeforeReplace,
-    /// The chunks that follow a replaced one stay, if they can be had.
-    KeepWhatFollows,
-    /// A put looks for its rival only after its node's append to that chain, which may be dropping that very chunk.
-    ProbeAfterAppends,
-    /// A put that replaces a chunk gets a link of its own, since a removal of the old one may be on its way.
-    ClaimsRenewLinks,
     /// A fragment that a restarted holder finds counts only once the directory has listed its chunk.
     ConfirmFoundFragments,
     /// A holder erases the fragments that the directory no longer lists.

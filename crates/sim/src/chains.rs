@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, SessionId};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::state::Seen;
 
 use crate::host::{Host, Input};
@@ -12,7 +11,7 @@ use crate::sim::namespace;
 use crate::store::index_of;
 use crate::{Call, Outcome, Sim, Violation};
 
-/// Each takes away one layer: copies and orphans, then the chains that they kept alive, then links.
+/// Each takes away one layer: copies and orphans, then the chains that they kept alive.
 const CLEARING_ROUNDS: usize = 4;
 
 /// The key with this number.
@@ -58,8 +57,8 @@ impl Sim {
         let idle = records.filter_map(|((id, record), time)| {
             let mut holders = self.hosts().filter(|host| record.involves(host.id));
             let seen = match (id.as_chain(), record.lifetime()) {
-                (Some(head), _) => {
-                    let own = &record.chunks[first_own(&id.namespace, head, record.chunks.iter())..];
+                (Some(_), _) => {
+                    let own = &record.chunks[record.first_own()..];
                     let is_own = |id| own.iter().any(|chunk| chunk.id == id);
                     (!holders.any(|host| host.sessions.is_putting_in(id) || host.sessions.held().any(is_own)))
                         .then(|| Seen::emptied(record))
@@ -97,5 +96,4 @@ fn has_chains(host: &Host) -> bool {
     let states = || host.directory.replicas().map(|replica| replica.state);
     let listed = states().flat_map(|state| state.sessions()).map(|(id, _)| id);
     listed.chain(host.sessions.copies.iter().map(|(id, _)| id)).any(|id| id.as_chain().is_some())
-        || states().any(|state| state.links().iter().next().is_some())
 }

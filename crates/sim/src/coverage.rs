@@ -108,18 +108,12 @@ interleavings! {
     OwnerFreesIdleRecord,
     /// A put loses its first key.
     PutLoses,
-    /// A put opens a chain so that a rival, which has the link, can no longer append.
-    PutFencesRival,
-    /// A put removes a link whose append never landed.
-    PutRemovesLink,
-    /// A put finds, once it has opened the chain, the chunk that it was about to replace.
-    LostChunkComesBack,
-    /// A put replaces a lost chunk, and keeps some that follow it.
-    PutReplacesInTheMiddle,
+    /// A put begins a chain, since its append has been refused.
+    PutIsOvertaken,
+    /// A put gives its chain another name, since that of its first key is taken by blocks that cannot be had.
+    PutPassesLostChunk,
     /// A chain is created that inherits chunks.
     ChainBranches,
-    /// The sweep removes a link.
-    SweepRemovesLink,
     /// A reservation is granted after it has waited.
     GrantedAfterWait,
     /// The caller of a reservation leaves while that waits.

@@ -52,7 +52,7 @@ pub enum Step {
     CommitMove,
     /// Release the source.
     Settle,
-    /// Append a put to a chain, having its link.
+    /// Append a put to a chain.
     Extend,
 }
 

@@ -39,7 +39,7 @@ pub struct Part {
     /// The chunks of all those sessions, in their order.
     #[prost(message, required, tag = "5")]
     pub chunks: Chunks,
-    /// Links, by namespace.
+    /// Retired in format 12: links, by namespace.
     #[prost(message, repeated, tag = "6")]
     pub links: Vec<Links>,
     /// The keys of chains, which may be in other parts. Format 9 had none.
@@ -189,7 +189,7 @@ pub struct Session {
     /// A place in [`Part::nodes`].
     #[prost(uint32, tag = "8")]
     pub home: u32,
-    /// How many blocks it was forked with.
+    /// How many blocks it was forked with. From format 12 on, also how many a chain has inherited.
     #[prost(uint32, tag = "9")]
     pub inherited: u32,
     /// How many of [`Part::chunks`] are its own.
@@ -269,7 +269,7 @@ pub struct AttachedTo {
     /// The hash of its name.
     #[prost(fixed64, tag = "1")]
     pub session: u64,
-    /// When a put for that name last relied on the chain.
+    /// Retired in format 12: when a put for that name last relied on the chain.
     #[prost(message, required, tag = "2")]
     pub renewed: Stamp,
     /// The session's name, unless that is not known.
@@ -278,7 +278,7 @@ pub struct AttachedTo {
     /// If it is, a place in [`Part::namespaces`].
     #[prost(uint32, tag = "4")]
     pub namespace: u32,
-    /// The chain belongs to the session that stood at this position in that session's shard.
+    /// Retired in format 12: the chain belongs to the session that stood at this position in that session's shard.
     #[prost(message, optional, tag = "5")]
     pub bound_at: Option<Stamp>,
     /// If the chain is a hybrid's state, how many of the session's blocks it follows,
@@ -310,7 +310,7 @@ pub struct Chunks {
     /// Its stripe, or zero for none, XOR that of the chunk before. A repeated stripe so takes one byte.
     #[prost(uint32, repeated, tag = "5")]
     pub stripe_changes: Vec<u32>,
-    /// The generation in which a put won its first key, or zero.
+    /// Retired in format 12: the generation in which a put won its first key, or zero.
     #[prost(uint32, repeated, tag = "6")]
     pub claimed_in: Vec<u32>,
     /// One if only a part of it is used, plus twice the fingerprint of the chunk from which it was copied. It may end early.

@@ -16,7 +16,7 @@ use tensorkeel_core::engine::{
     Attachment, Destination, JointRequest, MAX_CALL_BLOCKS, Part, Provenance, Query, Request, Response,
     SessionRequest,
 };
-use tensorkeel_core::{Error, Key, KeyId, KeyList, Name, Result, SessionId, Version};
+use tensorkeel_core::{Error, Key, KeyList, Name, Result, SessionId, Version};
 use tokio::time::{sleep, timeout_at};
 
 pub use self::stream::TurnStream;
@@ -302,7 +302,7 @@ impl Turn {
     /// join the session in the same commit. If one of those has rotted, nothing is stored and it is an [`Error::Miss`].
     ///
     /// If the turn has [fallen back](Self::fell_back) when this returns, the blocks were put and not appended.
-    /// If a shard that the put needs is down too, it returns no versions, and counts the blocks as [unsaved](Self::unsaved).
+    /// If no shard takes that put, it returns no versions, and counts the blocks as [unsaved](Self::unsaved).
     pub async fn append(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         self.cache.client.check_state(blocks.len())?;
         let end = blocks.last().map(|(key, _)| (at.saturating_add(blocks.len() as u32), key.clone()));
@@ -316,9 +316,9 @@ impl Turn {
             None => {
                 let (has_given_up, count) = (self.state.lock().session.take().is_some(), blocks.len() as u32);
                 match Box::pin(call.put(blocks)).await {
-                    Ok(Some(versions)) => versions,
+                    Ok(versions) => versions,
                     // Repeating it would fail for as long as the hosts are away.
-                    Ok(None) | Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => {
+                    Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => {
                         self.state.lock().unsaved += count;
                         Vec::new()
                     }
@@ -486,16 +486,13 @@ impl Turn {
             .collect()
     }
 
-    /// Only the shard of the first key knows whether that key has a version, so it is `None` while that is down.
-    async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Option<Vec<Version>>> {
-        let Some((first, _)) = blocks.first() else { return Ok(Some(Vec::new())) };
-        let (part, namespace) = (self.cache.client.part, &self.id.namespace);
-        let slot = KeyId::of(namespace, part.stored_key(first.clone())?.as_bytes()).slot();
-        let last = blocks.last().map(|(key, _)| part.stored_key(key.clone())).transpose()?;
-        let gives_up = JointRequest::GivesUp(Destination::Keys(namespace.clone(), last), slot);
+    async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
         // The session may be lost with its shard, or may never have had a record. Its next turn wants these all the same.
         let attachment = Attachment { session: self.id.clone(), was_opened: false };
-        self.cache.unless_down(gives_up.by(part), self.cache.put_with(None, blocks, Some(attachment))).await
+        self.cache.put_with(None, blocks, Some(attachment)).await
     }
 }
 

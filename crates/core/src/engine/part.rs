@@ -13,9 +13,7 @@ use super::{
     Append, FetchLimit, Fork, Found, KeyRequest, NewBlocks, Outline, Put, Query, Request, SessionRequest,
     Step,
 };
-use crate::{
-    BlockInfo, Digest, Error, Key, KeyId, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId, Slot,
-};
+use crate::{BlockInfo, Digest, Error, Key, KeyList, MAX_KEY_BYTES, Namespace, Result, SessionId, Slot};
 
 /// The most ranks that share a record.
 pub const MAX_RANKS: u32 = 64;
@@ -332,14 +330,9 @@ impl JointWrite {
         }
     }
 
-    /// The slot for whose shard a turn may stop waiting: its session's, or that of the first key that it puts.
+    /// The slot for whose shard a turn may stop waiting. A put needs no particular one.
     pub fn awaited_slot(&self) -> Option<Slot> {
-        match self {
-            Self::Put(put) if put.attachment.as_ref().is_some_and(|it| !it.was_opened) => {
-                Some(KeyId::of(&put.namespace, put.new.blocks.first()?.key.as_bytes()).slot())
-            }
-            _ => self.destination().session().map(SessionId::slot),
-        }
+        self.destination().session().map(SessionId::slot)
     }
 
     /// The blocks that it stores.

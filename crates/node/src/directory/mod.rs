@@ -220,7 +220,7 @@ impl Directory {
                     "its shard was lost, or its tenant erased, while it was under way".into(),
                 )),
                 Verdict::Full => Err(Error::Full(format!(
-                    "a shard of the directory lists at most {MAX_ENTRIES} sessions, chunks and links: free some"
+                    "a shard of the directory lists at most {MAX_ENTRIES} sessions and chunks: free some"
                 ))),
                 _ => Ok(outcome),
             };

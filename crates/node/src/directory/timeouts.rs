@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::{Error, NodeId, Result, Slot};
+use tensorkeel_core::{Error, KeyId, NodeId, Result, Slot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Directory;
@@ -89,6 +89,12 @@ impl Directory {
     /// Whether a caller that can do without the shard of `slot` should. A takeover is over much sooner.
     pub(crate) fn is_down(&self, slot: Slot) -> bool {
         self.is_stranded(slot) || self.machine().stalled_for(self.clock.now(), slot) >= STALLED_TIMEOUT
+    }
+
+    /// The first of `names` whose shard keeps this node waiting least.
+    pub(crate) fn liveliest(&self, names: impl Iterator<Item = KeyId>) -> Option<KeyId> {
+        let now = self.clock.now();
+        names.min_by_key(|name| (self.is_stranded(name.slot()), self.machine().stalled_for(now, name.slot())))
     }
 
     /// Whether the shard of `slot` can be neither sealed nor begun anew until a host returns.

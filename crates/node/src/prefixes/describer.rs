@@ -3,14 +3,12 @@
 //! Those are of two kinds. What a chain has inherited is found through the chain of its put, so its keys are given only
 //! once a node has it through the heir alone. And format 9 stored no keys, so those of its chains are read from the drives, once.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tensorkeel_core::{ChunkRef, KeyId, SessionId};
-use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::state::{ChunkKeys, Command, Fingerprint, Place};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -32,26 +30,16 @@ pub(super) struct Describer {
     directory: Rc<Directory>,
     store: Rc<Store>,
     sessions: Rc<Sessions>,
-    /// The chains whose inherited chunks have been described lately.
-    heirs: RefCell<BTreeSet<SessionId>>,
-    has_heirs: Notify,
     /// This node may have gained a shard, or a holder may have come back.
     pub(super) may_import: Notify,
 }
 
 impl Describer {
     pub(super) fn start(directory: Rc<Directory>, store: Rc<Store>, sessions: Rc<Sessions>) -> Rc<Self> {
-        let (heirs, has_heirs, may_import) = Default::default();
-        let this = Rc::new(Self { directory, store, sessions, heirs, has_heirs, may_import });
+        let this = Rc::new(Self { directory, store, sessions, may_import: Notify::new() });
         spawn_local(this.clone().describe_inherited());
         spawn_local(this.clone().import());
         this
-    }
-
-    /// Waits until inherited chunks have been described, and says for which chains.
-    pub(super) async fn new_heirs(&self) -> BTreeSet<SessionId> {
-        self.has_heirs.notified().await;
-        self.heirs.take()
     }
 
     async fn describe_inherited(self: Rc<Self>) {
@@ -64,7 +52,6 @@ impl Describer {
                 let mut by_heir = BTreeMap::<_, Vec<_>>::new();
                 chunks.into_iter().for_each(|(heir, chunk)| by_heir.entry(heir).or_default().push(chunk));
                 for (heir, chunks) in by_heir {
-                    self.heirs.borrow_mut().insert(heir.clone());
                     let (this, keys) = (self.clone(), keys_of(&heir.namespace, &chunks));
                     spawn_local(async move {
                         while !this.commit(&heir, keys.clone()).await && this.sessions.role(&heir).is_some() {
@@ -72,7 +59,6 @@ impl Describer {
                         }
                     });
                 }
-                self.has_heirs.notify_one();
                 sleep(PAUSE).await;
             }
         }
@@ -103,7 +89,7 @@ impl Describer {
         for (_, state) in self.directory.owned_states() {
             walk(state.sessions(), |(id, record)| {
                 let Some(chain) = id.as_chain() else { return };
-                let (own, mut position) = (first_own(&id.namespace, chain, record.chunks.iter()), 0);
+                let (own, mut position) = (record.first_own(), 0);
                 for (index, chunk) in record.chunks.iter().enumerate() {
                     if index >= own
                         && chunk.stripe.is_some()

@@ -1,6 +1,6 @@
 //! Finds the chains that continue a search, and fetches the chunks of them that it needs.
 //!
-//! The owner of the next key's shard knows the chain of a put that began there, and a moment later that of any key. If
+//! The owner of the next key's shard has been told the chain of a put that began there, and knows a moment later that of any key. If
 //! much is absent, some later keys are looked up too. Those lead straight to the conversation's latest chain, which lists
 //! all that came before it. A chain lists each chunk's first key, so what is needed shows without asking a holder.
 
@@ -40,12 +40,6 @@ pub(super) struct Followed {
     listed: HashSet<KeyId>,
     /// Those of them that had a copy here then. One without bytes is cleared away after a second.
     copied: HashSet<KeyId>,
-    /// Those of them whose shards did not answer.
-    unanswered: HashSet<KeyId>,
-    /// Whether each inherited chunk that has been looked into is known not to have been replaced.
-    vetted: HashMap<ChunkId, bool>,
-    /// The positions of those about which some shard did not answer.
-    doubted: HashSet<usize>,
     /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
     /// Chunks that could not be had from a chain, or were not what the query accepts.
@@ -85,16 +79,12 @@ impl Search<'_> {
         let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
         let list = async |chain: &SessionId| {
             // If the shard does not answer, an earlier copy here may still do.
-            let is_known = self.list(chain).await;
+            self.list(chain).await;
             // At once, since it may be cleared away while another chain is being listed.
-            let copied = chain.as_chain().filter(|_| self.prefixes.sessions.lists(chain, |_| true));
-            self.prefixes.relink(chain).await;
-            (copied, chain.as_chain().filter(|_| !is_known))
+            chain.as_chain().filter(|_| self.prefixes.sessions.lists(chain, |_| true))
         };
-        for (copied, unanswered) in join_all(unlisted.iter().map(list)).await {
-            self.followed.copied.extend(copied);
-            self.followed.unanswered.extend(unanswered);
-        }
+        let copied = join_all(unlisted.iter().map(list)).await;
+        self.followed.copied.extend(copied.into_iter().flatten());
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
@@ -153,23 +143,14 @@ impl Search<'_> {
 
     /// Nothing has led to the next key. Makes sure that its shard has said so, and returns whether it has a lead after all.
     ///
-    /// If no shard says, the key is unknown and not absent. A caller that took it for absent would put it again.
+    /// If no shard says, the key is absent. A put of it needs no particular shard, and harms no version that it does not see.
     pub(super) async fn confirm_absence(&mut self) -> bool {
-        if self.followed.doubted.contains(&self.len) {
-            self.is_shed = true;
-            return false;
-        }
-        let Some(listing) = self.listings.get(&self.len) else { return false };
-        if listing.is_current {
-            self.is_shed |= listing.chain.is_some_and(|head| self.followed.unanswered.contains(&head));
+        if self.listings.get(&self.len).is_none_or(|listing| listing.is_current) {
             return false;
         }
         let (namespace, key) = (&self.query.namespace, self.key_at(self.len));
-        match Box::pin(self.prefixes.insist(namespace, key, self.deadline)).await {
-            Ok(listing) => drop(self.listings.insert(self.len, listing)),
-            Err(_) => self.is_shed = true,
-        }
-        !self.is_shed
+        let listing = Box::pin(self.prefixes.insist(namespace, key, self.deadline)).await;
+        listing.map(|listing| self.listings.insert(self.len, listing)).is_ok()
     }
 
     /// Brings the copy of `chain` up to date. Returns whether its shard has answered.
@@ -191,11 +172,9 @@ impl Search<'_> {
     async fn list_again_if_cleared(&mut self, head: KeyId) {
         let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
         let is_gone = || !prefixes.sessions.lists(&chain, |_| true);
-        if self.followed.copied.contains(&head) && is_gone() && Box::pin(self.list(&chain)).await {
-            Box::pin(prefixes.relink(&chain)).await;
-            if is_gone() {
-                self.followed.copied.remove(&head);
-            }
+        if self.followed.copied.contains(&head) && is_gone() && Box::pin(self.list(&chain)).await && is_gone()
+        {
+            self.followed.copied.remove(&head);
         }
     }
 
@@ -255,54 +234,13 @@ impl Search<'_> {
         chain.as_chain().filter(|_| self.prefixes.sessions.lists(&chain, |chunk| chunk.first_key == next))
     }
 
-    /// Finds out which of the inherited chunks of `chain` that the query needs have been replaced. No heir is told of that.
-    async fn vet_inheritance(&mut self, chain: &SessionId, middles: &HashMap<usize, usize>) {
-        let (prefixes, namespace) = (self.prefixes, &self.query.namespace);
-        let (chunks, inherited) = prefixes.sessions.parts_of(chain);
-        let needed = chunks[..inherited].iter().enumerate().filter_map(|(index, chunk)| {
-            Some((chunk.id, middles.get(&index).copied().or_else(|| self.position_of(chunk.first_key))?))
-        });
-        let mut open = HashMap::from_iter(needed.filter(|(id, _)| !self.followed.vetted.contains_key(id)));
-        // Usually the chain that has put them has just been listed too.
-        for head in self.followed.listed.difference(&self.followed.unanswered) {
-            if open.is_empty() {
-                break;
-            }
-            let (listed, first_own) = prefixes.sessions.parts_of(&SessionId::chain(namespace, *head));
-            let standing = listed[first_own..].iter().filter(|chunk| open.remove(&chunk.id).is_some());
-            self.followed.vetted.extend(standing.map(|chunk| (chunk.id, true)));
-        }
-        if open.is_empty() {
-            return;
-        }
-        let replaced =
-            Box::pin(prefixes.replaced(namespace, &chunks[..inherited], Some(self.deadline))).await;
-        for (id, position) in open {
-            self.followed.vetted.insert(id, replaced.as_ref().is_some_and(|all| !all.contains(&id)));
-            self.followed.doubted.extend(replaced.is_none().then_some(position));
-        }
-        replaced.iter().filter(|all| !all.is_empty()).for_each(|all| prefixes.sessions.disinherit(all));
-    }
-
     /// Fetches or describes the chunks of a chain that the query needs, and says which those were.
     async fn request(&mut self, head: KeyId, middles: &[(u32, usize)]) -> Vec<ChunkId> {
         let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
         let chunk_at = |position| prefixes.sessions.look_at(&chain, |copy| Some(copy?.locate(position)?.0));
-        let by_index = || {
-            HashMap::from_iter(
-                middles.iter().filter_map(|&(in_chain, next)| Some((chunk_at(in_chain)?, next))),
-            )
-        };
-        self.vet_inheritance(&chain, &by_index()).await;
-        self.list_again_if_cleared(head).await;
-        let (mut positions, unlinked, middles) = (Vec::new(), prefixes.sessions.unlinked(&chain), by_index());
+        let by_index = middles.iter().filter_map(|&(in_chain, next)| Some((chunk_at(in_chain)?, next)));
+        let (mut positions, middles) = (Vec::new(), HashMap::from_iter(by_index));
         let is_needed = |index, chunk: &ChunkRef| {
-            // Another put may have won its key.
-            if unlinked.iter().any(|put| put.chunks.contains(&index))
-                || self.followed.vetted.get(&chunk.id) == Some(&false)
-            {
-                return false;
-            }
             let position = middles.get(&index).copied().or_else(|| self.position_of(chunk.first_key));
             // The same chunk is asked for again, since this chain may know other holders.
             let is_open = |position: &usize| {

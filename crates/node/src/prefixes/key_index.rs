@@ -8,16 +8,14 @@
 //! that is asked to take a shard *copies* its hints first.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, ShardConfig, frame};
-use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::state::{Fingerprint, Hint, Place};
+use tensorkeel_core::{Error, KeyId, NodeId, Result, ShardConfig, frame};
+use tensorkeel_protocol::state::{Fingerprint, Place};
 use tokio::sync::{Mutex, MutexGuard, Notify, mpsc};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep};
@@ -39,6 +37,14 @@ const COPY_LIFETIME: Duration = Duration::from_secs(10);
 /// An announced hint is kept for once or twice this long, which outlasts a takeover of its chain's shard.
 const ANNOUNCED_LIFETIME: Duration = Duration::from_secs(3);
 
+/// A put that has been announced has landed within this time, unless something is wrong.
+pub(super) const LANDING_TIME: Duration = Duration::from_millis(100);
+/// So many of the chains that are announced for one key are kept: the first ones, and the latest.
+const MAX_ANNOUNCED: usize = 3;
+
+/// The chains that have been announced for a key, each with the time of its first word.
+type Announced = SmallVec<[(KeyId, Instant); 1]>;
+
 /// The hints that this node keeps.
 pub(super) struct KeyIndex {
     directory: Rc<Directory>,
@@ -48,7 +54,7 @@ pub(super) struct KeyIndex {
     ledger: Mutex<Ledger>,
     inbox: mpsc::Sender<Vec<Parcel>>,
     /// The newer and the older ones. They are apart from the table, whose checksums count only what was published.
-    announced: RefCell<[HashMap<Fingerprint, Place>; 2]>,
+    announced: RefCell<[HashMap<Fingerprint, Announced>; 2]>,
     /// What successors are copying from here, and what this node is copying.
     outgoing: Copies,
     incoming: Copies,
@@ -82,17 +88,13 @@ impl KeyIndex {
     pub(super) fn get(&self, key: KeyId) -> SmallVec<[Place; 1]> {
         let key = Fingerprint::of(key);
         let mut places = self.table.get(key);
-        for place in self.announced.borrow().iter().rev().filter_map(|all| all.get(&key)) {
-            if !places.contains(place) {
-                places.insert(0, *place);
+        for &(chain, _) in self.announced.borrow().iter().rev().filter_map(|all| all.get(&key)).flatten() {
+            if places.iter().all(|place| place.chain != chain) {
+                // A chunk begins with the key, so it shows without a position.
+                places.insert(0, Place { chain, position: u32::MAX });
             }
         }
         places
-    }
-
-    /// Whether a published hint leads from `key` to `chain`.
-    pub(super) fn has_published(&self, key: KeyId, chain: KeyId) -> bool {
-        self.table.get(Fingerprint::of(key)).iter().any(|place| place.chain == chain)
     }
 
     /// How many published hints this node keeps.
@@ -110,40 +112,25 @@ impl KeyIndex {
         drop(self.inbox.try_send(parcels));
     }
 
-    /// Announces the first keys of a put's later chunks, without waiting. A host may have the first chunk through another chain.
-    pub(super) fn announce_chunks(&self, namespace: &Namespace, mut place: Place, chunks: &[Chunk]) {
-        for (before, chunk) in chunks.iter().zip(&chunks[1..]) {
-            place.position += before.len() as u32;
-            let key = Fingerprint::of(chunk.whole().first_key.within(namespace));
-            let owner = self.directory.machine().topology().shard_at(key.slot()).map(|shard| shard.owner);
-            owner
-                .into_iter()
-                .for_each(|it| self.peers.tell(it, Question::Announce(vec![Hint { key, place }])));
-        }
+    /// The first chain that has been announced for `key` so lately that its put may still be under way.
+    pub(super) fn landing(&self, key: KeyId) -> Option<KeyId> {
+        let announced = self.announced.borrow();
+        let mut words = announced.iter().rev().filter_map(|all| all.get(&Fingerprint::of(key))).flatten();
+        words.find(|(_, since)| since.elapsed() < LANDING_TIME).map(|(chain, _)| *chain)
     }
 
-    /// Tells the owner of a put's first key. Gives the other chains that it knows for that key, if it answers within `limit`.
-    pub(super) async fn announce(&self, hint: Hint, limit: Duration) -> Vec<KeyId> {
-        let owner = self.directory.machine().topology().shard_at(hint.key.slot()).map(|shard| shard.owner);
-        let Some(owner) = owner else { return Vec::new() };
-        match self.peers.ask(owner, Question::Announce(vec![hint]), limit).await {
-            Ok(Answer::Overlapped(chains)) => chains,
-            _ => Vec::new(),
+    /// Puts that begin at these keys go to these chains.
+    pub(super) fn take_announced(&self, words: &[(Fingerprint, KeyId)]) {
+        self.pass_on(words, |(key, _)| Some(*key), Question::Announced);
+        let [newer, _] = &mut *self.announced.borrow_mut();
+        for &(key, chain) in words {
+            let chains = newer.entry(key).or_default();
+            if chains.iter().all(|(known, _)| *known != chain) {
+                chains.truncate(MAX_ANNOUNCED - 1);
+                chains.push((chain, Instant::now()));
+            }
         }
-    }
-
-    /// The owner's side of an announcement. Gives the other chains of these keys.
-    pub(super) fn take_announced(&self, hints: &[Hint]) -> Vec<KeyId> {
-        let others = BTreeSet::from_iter(hints.iter().flat_map(|hint| {
-            self.get(hint.key.id())
-                .into_iter()
-                .map(|place| place.chain)
-                .filter(|chain| *chain != hint.place.chain)
-        }));
-        self.pass_on(hints, |hint| Some(hint.key), Question::Announce);
-        self.announced.borrow_mut()[0].extend(hints.iter().map(|hint| (hint.key, hint.place)));
         self.is_untidy.notify_one();
-        others.into_iter().collect()
     }
 
     /// Takes the hints of `shard` from its owner, which goes on sending changes for a while.
@@ -176,13 +163,9 @@ impl KeyIndex {
         self.outgoing.renew(keys, successor);
         if first == Bucket::default() {
             let announced = self.announced.borrow();
-            let hints =
-                Vec::from_iter(announced.iter().rev().flatten().map(|(&key, &place)| Hint { key, place }));
-            self.pass_on(
-                &hints,
-                |hint| Some(hint.key).filter(|key| keys.contains(&key.id())),
-                Question::Announce,
-            );
+            let all = announced.iter().rev().flatten().filter(|(key, _)| keys.contains(&key.id()));
+            let words = all.flat_map(|(key, chains)| chains.iter().map(|(chain, _)| (*key, *chain)));
+            self.pass_on(&Vec::from_iter(words), |(key, _)| Some(*key), Question::Announced);
         }
         let (hints, next) = self.table.page((keys.start().slot(), keys.end().slot()), first, MAX_BATCH);
         Answer::Page(hints, next)

@@ -135,7 +135,7 @@ impl Prefixes {
     pub(super) fn listing(&self, namespace: &Namespace, key: KeyId) -> Option<Listing> {
         let machine = self.directory.machine();
         let shard = machine.topology().shard_at(key.slot())?;
-        let chain = machine.state_of(shard)?.chain_of(namespace, key);
+        let chain = machine.state_of(shard)?.session(&SessionId::chain(namespace, key)).map(|_| key);
         let is_current = shard.owner == self.peers.me() && machine.state_at(key.slot()).is_some();
         let (nodes, is_crowded) = self.prefix_index.borrow().get(key);
         Some(Listing { chain, places: self.key_index.get(key), nodes, is_crowded, is_current })

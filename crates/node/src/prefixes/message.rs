@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkId, KeyHash, KeyId, Name, Namespace, NodeId, Slot};
-use tensorkeel_protocol::state::{Hint, Place};
+use tensorkeel_core::{ChunkId, KeyId, Name, Namespace, NodeId, SessionId, Slot, Stamp};
+use tensorkeel_protocol::state::{Fingerprint, Hint, Place};
 
 use super::hint_table::Bucket;
 
@@ -24,8 +24,8 @@ pub(super) enum Question {
     Missed(NodeId),
     /// To a publisher: in the parcel with this number, the checksums of these pairs differed. State all of their hints again.
     Restate(u64, Vec<Pair>),
-    /// To the owner of these keys, from their writer: they must be found before they have been published.
-    Announce(Vec<Hint>),
+    /// To the owner of these keys: chunks that begin with them have gone to these chains.
+    Announced(Vec<(Fingerprint, KeyId)>),
     /// To the owner of these keys, from its successor: give me their hints from here on, and all changes that come later.
     CopyHints(RangeInclusive<KeyId>, Bucket),
     /// Those changes.
@@ -44,8 +44,10 @@ pub(super) enum Question {
     Crowd(KeyId),
     /// As `Match`, but first ask the drives which of their blocks they still have, from this position on.
     MatchReadable(Query, u32),
-    /// To the owner of these chains: which chunks have they not inherited?
-    OwnChunks(Namespace, Vec<KeyId>),
+    /// To the owner of this key: a put that begins at it goes to this chain.
+    Put(Namespace, KeyId, KeyId),
+    /// To a backup of a silent shard: when was this session created?
+    Incarnation(SessionId),
 }
 
 /// The answer to a [`Question`].
@@ -59,16 +61,15 @@ pub(super) enum Answer {
     Noted,
     /// The earliest first.
     Crowd(Vec<NodeId>),
-    /// The other chains that have some of the keys which were announced.
-    Overlapped(Vec<KeyId>),
-    /// Each with its first key. They need not be committed. Then those of which the asker is no holder, with their chains.
-    OwnChunks(Vec<(KeyHash, ChunkId)>, Vec<(KeyId, ChunkId)>),
+    /// The chains that had the key of a put before its word, the earliest first, and the one that may be getting it just now.
+    Rivals(Vec<KeyId>, Option<KeyId>),
+    Incarnation(Option<Stamp>),
 }
 
 /// What a shard knows of a key.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Listing {
-    /// The chain with the put that began at it.
+    /// The chain that is named after it.
     pub(super) chain: Option<KeyId>,
     /// Its hints in the key index, the latest first.
     pub(super) places: SmallVec<[Place; 1]>,

@@ -1,10 +1,9 @@
 //! Serves engines that know no sessions: blocks are stored and found by their keys.
 //!
-//! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
-//! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
-//! on. The `publisher` derives that index from the directory, to which the `describer` gives the keys that no put has.
-//! `sweep` removes links once their chains have ended.
-//! `heirs` keeps a chain from serving what it has inherited, once that has been replaced. `relinking` makes up for a lost shard.
+//! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. `storing` finds
+//! that chain, unless one of the put's `rivals` has its keys. A `search` serves what is in memory here without asking
+//! anybody. It `follow`s the `key_index` to the chains that go on. The `publisher` derives that index from the directory,
+//! to which the `describer` gives the keys that no put has.
 //!
 //! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
 //! their keys, and `matching` on the node that looks. For those on disk, `manifests` has the keys, and `orphans` stands in for a dead home.
@@ -12,7 +11,6 @@
 mod describer;
 mod follow;
 mod forwarding;
-mod heirs;
 mod hint_table;
 mod index_entries;
 mod key_index;
@@ -28,11 +26,11 @@ mod prefix_index;
 mod publisher;
 mod put;
 mod recent;
-mod relinking;
+mod rivals;
 mod search;
 mod shard_map;
 mod stale;
-mod sweep;
+mod storing;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -49,12 +47,11 @@ use peers::Peers;
 use prefix_index::{Crowding, PrefixIndex};
 use publisher::Publisher;
 use recent::{RecentRanks, RecentResolves};
-use relinking::Generations;
 pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
 use tensorkeel_core::{KeyId, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_transport::Links;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -87,8 +84,6 @@ pub(crate) struct Prefixes {
     /// Held by the one search that is going through many sessions.
     long_matching: Mutex<()>,
     lookups: Cell<u64>,
-    generations: Generations,
-    has_lost_shard: Notify,
 }
 
 impl Prefixes {
@@ -104,11 +99,9 @@ impl Prefixes {
         let forwarding = Forwarding::new(peers.clone());
         let publisher = Publisher::start(directory.clone(), peers.clone());
         let describer = Describer::start(directory.clone(), store.clone(), sessions.clone());
-        spawn_local(sweep::sweep(directory.clone(), key_index.clone(), sessions.standings.clone()));
         let manifests = Rc::new(Manifests::default());
         let index_entries = IndexEntries::new(directory.clone(), peers.clone(), manifests.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();
-        let generations = Generations::of(directory.machine().topology().shards());
         let this = Rc::new(Self {
             directory,
             store,
@@ -129,13 +122,8 @@ impl Prefixes {
             quiet_heads,
             long_matching,
             lookups,
-            generations,
-            has_lost_shard: Notify::new(),
         });
 
-        spawn_local(this.clone().check_new_heirs());
-        spawn_local(this.clone().check_all_heirs());
-        spawn_local(this.clone().relink_all());
         spawn_local(this.clone().read_manifests());
         spawn_local(this.clone().sweep_manifests());
         spawn_local(this.clone().index_orphans());
@@ -226,9 +214,6 @@ impl Prefixes {
                 if shard.owner == self.peers.me() || !self.orphans.is_empty() {
                     self.orphans.may_have_changed.notify_one();
                 }
-                if self.generations.has_changed(shard) {
-                    self.has_lost_shard.notify_one();
-                }
             }
             News::Members => {
                 self.describer.may_import.notify_one();
@@ -276,7 +261,8 @@ impl Prefixes {
             Question::Deliver(parcels) => self.key_index.receive(parcels),
             Question::Missed(node) => self.publisher.check_soon(node),
             Question::Restate(parcel, pairs) => self.publisher.restate_soon(parcel, pairs),
-            Question::Announce(hints) => return Answer::Overlapped(self.key_index.take_announced(&hints)),
+            Question::Put(namespace, key, chain) => return self.take_word(&namespace, key, chain),
+            Question::Announced(words) => self.key_index.take_announced(&words),
             Question::CopyHints(keys, first) => return self.key_index.page(from, &keys, first),
             Question::Copied(updates) => Box::pin(self.key_index.take_copied(updates)).await,
             Question::Inherited(chunks) => self.store.memory().note_duplicates(&chunks),
@@ -291,7 +277,11 @@ impl Prefixes {
             Question::MatchReadable(query, from) => {
                 return Answer::Matches(Box::pin(self.readable_matches(&query, from)).await);
             }
-            Question::OwnChunks(namespace, heads) => return self.own_chunks_here(from, &namespace, &heads),
+            Question::Incarnation(session) => {
+                let machine = self.directory.machine();
+                let record = machine.state_at(session.slot()).and_then(|state| state.session(&session));
+                return Answer::Incarnation(record.map(|it| it.incarnation));
+            }
             Question::Ping => {}
         }
         Answer::Noted

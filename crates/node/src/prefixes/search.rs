@@ -2,7 +2,7 @@
 //!
 //! It takes what is in memory here, which asks nobody. At the first key that is not, it looks for chains (`follow`)
 //! and then for named sessions (`matching`) that go on, and starts again from there. Whatever cannot be had is a
-//! miss and ends the prefix. It is marked as shed if the block may exist: for a silent shard, a timeout or overload. Memory that others have pinned is no
+//! miss and ends the prefix. It is marked as shed if the block may exist: after a timeout or in overload. A silent shard has nothing. Memory that others have pinned is no
 //! miss: the search waits for it, and then fails as `Full`, unless that too is overload.
 
 use std::cell::OnceCell;

@@ -1,6 +1,5 @@
 //! Appends and truncates: one commit, whatever they cover.
 
-use std::num::NonZeroU32;
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{Append, Handle};
@@ -60,7 +59,7 @@ impl Sessions {
         let milestone = self.holdings.with_copy(&session, |copy| milestone(copy, at, &chunks, state));
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let outcome = self
-            .drive_append(lock, appending, &chunks, state, &[], || agreement == Ok(true), report, deadline)
+            .drive_append(lock, appending, &chunks, state, || agreement == Ok(true), report, deadline)
             .await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
@@ -77,8 +76,6 @@ impl Sessions {
     }
 
     /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
-    ///
-    /// `claims` are the [`claimed_in`](ChunkRef::claimed_in) of the first of `chunks`.
     #[expect(clippy::too_many_arguments, reason = "sessions and chains each need some")]
     pub(super) async fn drive_append(
         self: &Rc<Self>,
@@ -86,7 +83,6 @@ impl Sessions {
         mut appending: Appending,
         chunks: &[Chunk],
         state: u32,
-        claims: &[Option<NonZeroU32>],
         agrees: impl Fn() -> bool,
         report: Option<Rc<FateReport>>,
         deadline: Instant,
@@ -99,7 +95,6 @@ impl Sessions {
         let (follows_disk, last) = listing.last().map_or((follows_disk, last), |it| (Some(true), Some(*it)));
         let (adopted, chunks) = (listing.len(), &chunks[listing.len()..]);
         listing.extend(self.listing_of(chunks, state, follows_disk, last));
-        listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
         let len = loop {
@@ -131,18 +126,10 @@ impl Sessions {
         drop(report);
         drop(lock);
         self.settle_if_whole(&session);
-        self.throttle(&session, &listing[adopted..], deadline).await;
-        Ok(Ok(len))
-    }
-
-    /// Holds up the call that has added `chunks` to `session`, if the drives are far behind.
-    ///
-    /// A put keeps its share of memory meanwhile, so the waits of all that queue for it would add up.
-    pub(super) async fn throttle(&self, session: &SessionId, chunks: &[ChunkRef], deadline: Instant) {
-        let store = &self.holdings.store;
-        if session.as_chain().is_none() || !store.memory().keeps_puts_waiting() {
-            store.disks().throttle(chunks, deadline).await;
+        if session.as_chain().is_none() {
+            self.holdings.store.disks().throttle(&listing[adopted..], deadline).await;
         }
+        Ok(Ok(len))
     }
 
     /// When an append first met the freeze of this move. Each call may end long before that is overdue.

@@ -10,7 +10,7 @@ use tensorkeel_protocol::state::Holder;
 
 use super::Sessions;
 use super::holdings::MAX_SOURCES;
-use crate::store::{Patience, Possession};
+use crate::store::Possession;
 
 const AT_ONCE: usize = 64;
 /// How often the directory may name further holders.
@@ -25,7 +25,6 @@ impl Sessions {
         session: &SessionId,
         chunks: &[ChunkRef],
         concerned: impl Fn(&Holder) -> bool,
-        patience: Patience,
     ) -> Option<Possession> {
         let (mut asked, mut most) = (HashSet::default(), Possession::Lacks);
         for round in 0..MAX_ROUNDS {
@@ -36,7 +35,7 @@ impl Sessions {
             if new.is_empty() && round > 0 {
                 return Some(most);
             }
-            most = most.max(self.ask_holders(session, new, chunks, patience).await);
+            most = most.max(self.ask_holders(session, new, chunks).await);
             if most == Possession::Has {
                 return Some(most);
             }
@@ -54,7 +53,7 @@ impl Sessions {
             (copy.holders().len() > MAX_SOURCES).then(|| (copy.sources(0).collect(), Vec::from_iter(missed)))
         });
         let Some((holders, chunks)) = question.flatten() else { return false };
-        self.ask_holders(session, holders, &chunks, Patience::Once).await == Possession::Has
+        self.ask_holders(session, holders, &chunks).await == Possession::Has
     }
 
     /// The first that has any of `chunks` becomes the copy's best source.
@@ -63,10 +62,9 @@ impl Sessions {
         session: &SessionId,
         mut holders: Vec<NodeId>,
         chunks: &[ChunkRef],
-        patience: Patience,
     ) -> Possession {
         holders.retain(|holder| !self.directory.machine().topology().is_proved_dead(*holder));
-        let ask = async |holder| (holder, self.holdings.store.possession(holder, chunks, patience).await);
+        let ask = async |holder| (holder, self.holdings.store.possession(holder, chunks).await);
         let (mut answers, mut most) =
             (stream::iter(holders).map(ask).buffer_unordered(AT_ONCE), Possession::Lacks);
         while let Some((holder, possession)) = answers.next().await {

@@ -11,16 +11,17 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tensorkeel_core::{Error, Name, Namespace, NodeId, Result, SessionId};
+use tensorkeel_core::{Error, KeyId, Name, Namespace, NodeId, Result, SessionId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::attachments::halfway_to;
+use super::halfway_to;
 use super::upkeep::walk;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
+use crate::session_lock::SessionLock;
 
 const AT_ONCE: usize = 64;
 /// A node that gets no answer from a shard in this long is cut off from it. A takeover is over much sooner.
@@ -88,7 +89,13 @@ impl Sessions {
         self.farewells.calls.serve(move |farewell, deadline| this.clone().let_go(farewell, deadline));
     }
 
-    /// Returns once no member that answers has a chain of `namespace` that the directory no longer lists. Names the others.
+    /// A drop of `namespace` waits for this, as for any request about a chain. The put's own chain is not known yet.
+    pub(crate) fn begin_put(&self, namespace: &Namespace) -> Option<SessionLock> {
+        self.holdings.locks.try_lock(&SessionId::chain(namespace, KeyId(rand::random())))
+    }
+
+    /// Returns once no member that answers has an earlier put under way in `namespace`, or a chain of it that the directory
+    /// no longer lists. Names the others.
     pub(crate) async fn recheck_everywhere(
         &self,
         namespace: &Namespace,

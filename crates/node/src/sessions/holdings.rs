@@ -10,7 +10,6 @@ use smallvec::SmallVec;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
 use tensorkeel_protocol::idle::{MIN_SLACK, slack};
 use tensorkeel_protocol::residency::{Class, Demand};
@@ -19,7 +18,7 @@ use tokio::sync::Notify;
 
 use super::LocalCopy;
 use super::admission::SharedTicket;
-use super::attachments::AttachedChunks;
+use super::hits::AttachedChunks;
 use super::records::Repeats;
 use super::rewrites::Looks;
 use super::unwritten::has_stripes;
@@ -31,8 +30,6 @@ use crate::store::{Arrival, Cached, Purpose, Store, Want};
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
 
-/// A chunk of a copy, with its index.
-type Listed = (usize, ChunkId);
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
 /// Every local copy of a session.
@@ -47,10 +44,6 @@ pub(crate) struct Holdings {
     /// The spares that are kept on purpose, and not just left over.
     replicas: RefCell<HashSet<SessionId>>,
     users: RefCell<HashMap<SessionId, Users>>,
-    /// The chunks that chains list although their keys have been stored again, with their indices.
-    pub(super) given_up: RefCell<HashMap<SessionId, HashSet<Listed>>>,
-    /// The first chunks of puts that still have their keys after the loss of those keys' shards, with the new generations.
-    pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
     pub(super) attached: RefCell<AttachedChunks>,
     pub(super) repeats: Repeats,
     /// The sessions with stripes that have become at home here and are being fetched.
@@ -108,7 +101,7 @@ pub(crate) struct Gathered {
 
 impl Holdings {
     pub(super) fn new(copies: Copies<Cached>, clock: Clock, store: Rc<Store>) -> Self {
-        let (locks, watcher, change, replicas, users, given_up, linked, attached) = Default::default();
+        let (locks, watcher, change, replicas, users, attached) = Default::default();
         Self {
             copies: RefCell::new(copies),
             locks,
@@ -118,8 +111,6 @@ impl Holdings {
             change,
             replicas,
             users,
-            given_up,
-            linked,
             attached,
             repeats: Repeats::default(),
             gained: RefCell::default(),
@@ -181,7 +172,8 @@ impl Holdings {
                 }
                 self.extended(session);
             }
-            SessionOp::Create(listed) | SessionOp::CreateAttached(listed, _) => {
+            SessionOp::Create(_) | SessionOp::CreateChain(_) => {
+                let listed = op.chunks();
                 // A chain is created with its first put. All that a fork brings is inherited.
                 let own = if session.as_chain().is_some() { brought } else { 0 };
                 let (inherited, own) = listed.split_at(listed.len() - own);
@@ -215,8 +207,6 @@ impl Holdings {
         let copy = copies.get(session);
         copy.into_iter().for_each(|copy| self.classify(session, copy));
         if copy.is_none() {
-            self.given_up.borrow_mut().remove(session);
-            self.linked.borrow_mut().remove(session);
             self.gained.borrow_mut().remove(session);
             self.looks.forget(session);
         }
@@ -350,8 +340,7 @@ impl Holdings {
                 if wanted(index, &chunk) {
                     let here = held.bytes.as_ref().and_then(Cached::get);
                     wants.extend(here.is_none().then(|| want(copy, chunk, end - chunk.blocks, tiers)));
-                    // A reference would have it served by key again.
-                    if held.bytes.is_none() && !self.is_given_up(session, index, &chunk) {
+                    if held.bytes.is_none() {
                         unreferenced.push((index, chunk));
                     }
                     parts.push((chunk, here));
@@ -360,7 +349,7 @@ impl Holdings {
             if !wants.is_empty() {
                 sources = copy.holders().to_vec();
                 let (owner, class) = (Arc::new(session.clone()), self.class(session, copy));
-                let first_announced = session.as_chain().map(|_| first_own_chunk(session, copy));
+                let first_announced = session.as_chain().map(|_| first_own_chunk(copy));
                 for (index, chunk) in unreferenced {
                     let bytes = self.store.memory().refer(&owner, chunk, class);
                     if first_announced.is_some_and(|first| index >= first) {
@@ -407,10 +396,6 @@ impl Holdings {
         }
     }
 
-    pub(super) fn is_given_up(&self, chain: &SessionId, index: usize, chunk: &ChunkRef) -> bool {
-        self.given_up.borrow().get(chain).is_some_and(|all| all.contains(&(index, chunk.id)))
-    }
-
     pub(super) fn is_in_use(&self, session: &SessionId) -> bool {
         self.users.borrow().get(session).is_some_and(|users| users.count > self.earlier_views(session, users))
             || self.locks.is_busy(session)
@@ -432,8 +417,8 @@ impl Holdings {
     }
 
     /// Whether anything is here or on its way for `copy`, apart from what it inherited and others refer to as well.
-    pub(super) fn holds_any(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> bool {
-        let first_own = first_own_chunk(session, copy);
+    pub(super) fn holds_any(&self, copy: &SessionCopy<Cached>) -> bool {
+        let first_own = first_own_chunk(copy);
         self.keeps_any(copy, if first_own < copy.chunks().len() { first_own } else { 0 })
     }
 
@@ -543,11 +528,8 @@ pub(super) fn want(copy: &SessionCopy<Cached>, chunk: ChunkRef, position: u32, t
 }
 
 /// The index of the first chunk that `copy` did not inherit.
-pub(super) fn first_own_chunk(session: &SessionId, copy: &SessionCopy<Cached>) -> usize {
-    match session.as_chain() {
-        Some(head) => first_own(&session.namespace, head, copy.chunks().iter().map(|held| &held.chunk)),
-        None => copy.prefix(copy.inherited()).count(),
-    }
+pub(super) fn first_own_chunk(copy: &SessionCopy<Cached>) -> usize {
+    copy.prefix(copy.inherited()).count()
 }
 
 /// The chunks that hold the first `bytes` bytes of `chunks`.

@@ -5,7 +5,6 @@
 
 mod admission;
 mod append;
-mod attachments;
 mod by_key;
 mod census;
 mod chains;
@@ -13,6 +12,7 @@ mod comparing;
 mod cuts;
 mod farewells;
 mod fork;
+mod hits;
 mod holdings;
 mod inspection;
 mod moves;
@@ -26,6 +26,7 @@ mod rewrites;
 mod sharers;
 mod sources;
 mod spares;
+mod strays;
 mod streaming;
 mod unwritten;
 mod upkeep;
@@ -40,12 +41,11 @@ use std::time::Duration;
 
 pub(crate) use admission::Fetching;
 pub(crate) use append::Milestone;
-pub(crate) use attachments::Confirmations;
-use attachments::OwedLinks;
 pub(crate) use by_key::{LocalCopy, Part};
-pub(crate) use chains::{Lineage, Unlinked, keys_of};
+pub(crate) use chains::{Lineage, keys_of};
 use farewells::Farewells;
 use foldhash::HashMap;
+pub(crate) use hits::Confirmations;
 pub(crate) use holdings::InUse;
 use holdings::{Holdings, resident};
 pub(crate) use moves::Moves;
@@ -60,14 +60,14 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
-use tensorkeel_protocol::state::{Anchor, Command, Reply, Session, SessionOp, ShardState, Verdict};
-use tensorkeel_transport::{Channel, Links};
+use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, Verdict};
+use tensorkeel_transport::Links;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use upkeep::Doubts;
 
 use crate::clock::Clock;
-use crate::directory::{Directory, Peek};
+use crate::directory::Directory;
 use crate::engines::{Engine, FateReport, Places};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Store};
@@ -75,9 +75,6 @@ use crate::waits::{self, Cause};
 
 /// How long a `read` that has a local copy waits for the directory, before it serves that copy as stale.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A session's incarnation, if it exists, and when that was so.
-pub(crate) type Standing = (Option<Stamp>, Stamp);
 
 /// This node's sessions.
 pub(crate) struct Sessions {
@@ -87,11 +84,9 @@ pub(crate) struct Sessions {
     doubts: Doubts,
     hints: Hints,
     opens: opening::Opens,
-    owed_links: OwedLinks,
     parts: cuts::Parts,
     farewells: Rc<Farewells>,
     records: Records,
-    pub(crate) standings: Rc<Peek<Option<Anchor>, Standing>>,
     /// For sessions that are at home here, the last move that held an append off, and since when.
     freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
@@ -121,14 +116,8 @@ impl Sessions {
             listed
                 .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
-        let (doubts, hints, owed_links, parts, freezes) = Default::default();
+        let (doubts, hints, parts, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());
-        let standing = |state: &ShardState, id: &SessionId, anchor: Option<Anchor>| {
-            let session =
-                state.session(id).filter(|it| anchor.is_none_or(|anchor| anchor.holds_in(&it.chunks)));
-            (session.map(|session| session.incarnation), state.stamp())
-        };
-        let standings = Rc::new(Peek::start(directory.clone(), Channel::Chains, standing));
         let farewells = Farewells::new(links, directory.clone());
         let this = Rc::new(Self {
             me,
@@ -137,11 +126,9 @@ impl Sessions {
             doubts,
             hints,
             opens: Default::default(),
-            owed_links,
             parts,
             farewells,
             records,
-            standings,
             freezes,
         });
         this.hear_farewells();
@@ -150,8 +137,7 @@ impl Sessions {
         spawn_local(this.clone().recheck());
         spawn_local(this.clone().review_copies());
         spawn_local(this.clone().look_at_drives());
-        spawn_local(this.clone().link_later());
-        spawn_local(this.clone().sweep_attachments());
+        spawn_local(this.clone().free_strays());
         spawn_local(this.clone().find_parts());
         this
     }
@@ -164,7 +150,7 @@ impl Sessions {
                 (Role::Home, None) => counts.homes += 1,
                 (Role::Home, Some(_)) => counts.chains += 1,
                 (_, Some(_)) => {}
-                (_, None) => counts.spares += u64::from(self.holdings.holds_any(id, copy)),
+                (_, None) => counts.spares += u64::from(self.holdings.holds_any(copy)),
             }
         }
         counts
@@ -342,33 +328,12 @@ impl Sessions {
             return Ok(Some(local));
         }
         let lock = self.lock(session, deadline).await?;
-        let owed = self.owed_links.of(session);
         let (reply, _) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
         let standing = free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home));
         if reply.verdict == Verdict::Applied && !session.is_reserved() {
             self.directory.history().note(crate::history::Note::Freed(session.clone()));
         }
-        if standing.is_none() {
-            self.free_attached(session, reply, owed, deadline).await?;
-        }
         Ok(standing)
-    }
-
-    /// Frees what was put for this incarnation of `session`, but not the session. So a drop that ends early finds the rest.
-    pub(crate) async fn free_puts(
-        &self,
-        session: &SessionId,
-        incarnation: Stamp,
-        deadline: Instant,
-    ) -> Result<()> {
-        let (list, owed) =
-            (Command::Session(session.clone(), SessionOp::Free(None)), self.owed_links.of(session));
-        let reply = self.directory.commit(session.slot(), list, deadline, identity).await?;
-        if reply.session.as_ref().is_some_and(|it| it.incarnation != incarnation) {
-            return Ok(());
-        }
-        let left = |_| Error::Unavailable(format!("some blocks that were put for {session} may be left"));
-        self.free_attached(session, Reply { session: None, ..reply }, owed, deadline).await.map_err(left)
     }
 
     /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.
@@ -493,7 +458,6 @@ impl Sessions {
         let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
         if let SessionOp::Append { at, truncate: true, .. } = op
             && holdings.with_copy(lock.session(), |copy| at < copy.handle().len) == Some(true)
-            && !self.rests_on_a_backup(lock.session())
         {
             Box::pin(self.directory.await_backup(slot, deadline)).await?;
         }
@@ -508,6 +472,12 @@ impl Sessions {
         };
         self.directory.commit(slot, command, deadline, apply).await
     }
+}
+
+/// So that the caller hears of its success in time, however long a shard or a member is silent.
+fn halfway_to(deadline: Instant) -> Instant {
+    let now = Instant::now();
+    now + deadline.saturating_duration_since(now) / 2
 }
 
 fn record(session: &SessionId, reply: Reply) -> Result<Arc<Session>> {

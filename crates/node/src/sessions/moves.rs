@@ -16,7 +16,7 @@ use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::attachments::halfway_to;
+use super::halfway_to;
 use super::holdings::Tiers;
 use super::prefix::Prefix;
 use crate::history::Note;
@@ -220,9 +220,7 @@ impl Moves {
         let holdings = &self.sessions.holdings;
         let memory = holdings.store.memory();
         // A node that makes way for others hands over only what it has in memory.
-        // The drives also keep a put whose key may have been won again, so that waits for `prefixes` to ask.
-        let may_read = handoff.is_none() && self.sessions.unlinked(id).is_empty();
-        let tiers = if may_read { Tiers::All } else { Tiers::Memory };
+        let tiers = if handoff.is_none() { Tiers::All } else { Tiers::Memory };
         let may_come = |chunk: &&ChunkRef| tiers == Tiers::All || chunk.stripe.is_none();
         // What an open here is fetching already will get its memory as a turn does.
         let is_lacking = |chunk: &&ChunkRef| {

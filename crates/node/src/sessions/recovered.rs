@@ -14,7 +14,7 @@ use tensorkeel_protocol::state::SessionOp;
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::attachments::halfway_to;
+use super::halfway_to;
 use super::holdings::resident;
 
 impl Sessions {
@@ -68,16 +68,6 @@ impl Sessions {
                 .collect()
         });
         same.unwrap_or_default()
-    }
-
-    /// Whether `session` is a chain whose former home is a backup of its shard. A put does not wait for that one.
-    pub(super) fn rests_on_a_backup(&self, session: &SessionId) -> bool {
-        let machine = self.directory.machine();
-        let shard = machine.topology().shard_at(session.slot()).filter(|_| session.as_chain().is_some());
-        let is_backup = |node| shard.is_some_and(|it| it.backups.contains(&node));
-        self.holdings
-            .with_copy(session, |copy| copy.holders().iter().any(|it| it.needed && is_backup(it.node)))
-            == Some(true)
     }
 
     /// That of its shard, as far as this node knows.

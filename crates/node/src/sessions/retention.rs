@@ -74,15 +74,8 @@ impl Sessions {
     /// Frees `session` if it is as this node, the owner of its shard, has `seen` it. Returns whether it has.
     pub(crate) async fn expire(&self, session: &SessionId, seen: Seen, deadline: Instant) -> bool {
         let Ok(lock) = self.lock(session, deadline).await else { return false };
-        let owed = self.owed_links.of(session);
-        let Ok((reply, _)) = self.commit(lock, SessionOp::Expire(seen), Vec::new(), deadline).await else {
-            return false;
-        };
-        let is_freed = reply.verdict == Verdict::Applied;
-        if !reply.attached.is_empty() {
-            drop(self.free_attached(session, reply, owed, deadline).await);
-        }
-        is_freed
+        let outcome = self.commit(lock, SessionOp::Expire(seen), Vec::new(), deadline).await;
+        outcome.is_ok_and(|(reply, _)| reply.verdict == Verdict::Applied)
     }
 
     /// The hints that have gathered. If there are none, it waits for some, for this long `at_most`.

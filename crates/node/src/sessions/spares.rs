@@ -113,7 +113,7 @@ impl Spares {
         }
         let offers = holdings.with_copy(session, |copy| {
             let epoch = copy.handle().epoch;
-            let own = || copy.chunks().iter().skip(first_own_chunk(session, copy));
+            let own = || copy.chunks().iter().skip(first_own_chunk(copy));
             let own_bytes = || own().map(|held| u64::from(held.chunk.bytes)).sum();
             placement.grew(session, epoch, bytes, own_bytes).then(|| {
                 let holders: Vec<_> = copy.sources(1).collect();

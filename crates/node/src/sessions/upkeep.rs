@@ -124,7 +124,7 @@ impl Sessions {
             let (now, mut emptied) = (self.now(), Vec::new());
             let is_emptied = |id: &SessionId, copy: &SessionCopy<Cached>| {
                 (copy.owes_hint() || copy.role() != Role::Home && now.since(copy.used()) >= MIN_SLACK)
-                    && !holdings.holds_any(id, copy)
+                    && !holdings.holds_any(copy)
                     && !holdings.is_in_use(id)
             };
             walk(&holdings.copies, |id, copy| {
@@ -266,7 +266,7 @@ impl Sessions {
         let is_whole = |copy: &SessionCopy<Cached>| {
             is_complete
                 && self.is_whole(session, copy)
-                && (copy.chunks().is_empty() || self.holdings.holds_any(session, copy))
+                && (copy.chunks().is_empty() || self.holdings.holds_any(copy))
         };
         let deadline = Instant::now() + TIMEOUT;
         let first = self.holdings.with_copy(session, |copy| Inquiry::about(copy, is_whole(copy)));

@@ -225,8 +225,8 @@ impl Sessions {
         let has_been_home = holdings.with_copy(id, |copy| is_its(copy) && copy.has_been_home()) == Some(true);
         // The owner says whether a fork that has appended nothing is still kept by all that it inherited.
         let keeps_any = |copy: &SessionCopy<Cached>| match question.own.is_empty() {
-            true => holdings.keeps_any(copy, first_own_chunk(id, copy)),
-            false => holdings.holds_any(id, copy),
+            true => holdings.keeps_any(copy, first_own_chunk(copy)),
+            false => holdings.holds_any(copy),
         };
         let of_copy = holdings.with_copy(id, |copy| match is_its(copy) && keeps_any(copy) {
             true => Remains::Kept,
@@ -253,7 +253,7 @@ impl Sessions {
     /// Whether `copy`, of a named session, has inherited chunks here that no copy which is in use lists too.
     fn shares_with_idle(&self, question: &Question, copy: &SessionCopy<Cached>) -> bool {
         let (now, id) = (self.now(), &question.session);
-        let inherited = &copy.chunks()[..first_own_chunk(id, copy)];
+        let inherited = &copy.chunks()[..first_own_chunk(copy)];
         let last = inherited.iter().rposition(|held| self.holdings.may_have(held));
         let Some(last) = last.filter(|_| id.as_chain().is_none()) else { return false };
         let is_user = |(other, its): (&SessionId, &SessionCopy<Cached>)| {

@@ -1,6 +1,6 @@
 //! Answers operators for the whole cluster, by asking the nodes concerned. It keeps no state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -121,18 +121,20 @@ impl Operator {
                 self.rules.change(set).await.map(|_| OperatorResponse::Done)
             }
             OperatorRequest::PrepareDrop(namespace) => {
+                // The puts of an engine that has been stopped may still be under way.
+                let silent = self.sessions.recheck_everywhere(&namespace, deadline).await?;
                 let listed = self.list(Some(&namespace), deadline).await?;
-                engine.pin(Rc::new((namespace, listed)), 0).map(OperatorResponse::Prepared)
+                engine.pin(Rc::new((namespace, listed, silent)), 0).map(OperatorResponse::Prepared)
             }
             OperatorRequest::Drop(pin) => {
-                let prepared: Rc<(Namespace, Listed)> = engine.pinned(pin)?;
+                let prepared: Rc<(Namespace, Listed, BTreeSet<Name>)> = engine.pinned(pin)?;
                 // A drop works without etcd, which alone knows of former members.
                 let departed = Box::pin(timeout(ETCD_PATIENCE, self.catalog.departed()));
                 let (dropped, departed) =
                     tokio::join!(self.drop(&prepared.0, &prepared.1, deadline), departed);
                 let mut dropped = dropped?;
                 let mut names = departed.ok().and_then(Result::ok).unwrap_or_default();
-                names.extend(dropped.unreachable);
+                names.extend(dropped.unreachable.into_iter().chain(prepared.2.clone()));
                 dropped.unreachable = Vec::from_iter(names);
                 Ok(OperatorResponse::Erased(dropped))
             }
@@ -437,9 +439,6 @@ impl Operator {
             Vec::from_iter(listed.iter().map(|(info, incarnation)| (info.session.clone(), *incarnation)));
         while !due.is_empty() {
             let frees = stream::iter(&due).map(async |(session, incarnation)| {
-                if !session.is_reserved() {
-                    self.sessions.free_puts(session, *incarnation, deadline).await?;
-                }
                 self.sessions.free_incarnation(session, Some(*incarnation), deadline).await.map(drop)
             });
             frees.buffer_unordered(AT_ONCE).try_collect::<()>().await.map_err(partly)?;

@@ -36,9 +36,9 @@ pub(crate) use self::disk::Disks;
 pub(crate) use self::disk::label::Label;
 pub use self::memory::{Allowance, Cached, Memory, Need};
 pub(crate) use self::memory::{Ticket, Watches, compute_versions, reading};
+pub(crate) use self::peer::Possession;
 pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests, Possessions};
-pub(crate) use self::peer::{Patience, Possession};
 use self::promises::Promises;
 use self::unpacking::Unpacking;
 use crate::Config;
@@ -202,13 +202,8 @@ impl Store {
     }
 
     /// What `node` has of `chunks` in its memory.
-    pub(crate) async fn possession(
-        &self,
-        node: NodeId,
-        chunks: &[ChunkRef],
-        patience: Patience,
-    ) -> Possession {
-        self.possessions.ask(node, chunks, patience).await
+    pub(crate) async fn possession(&self, node: NodeId, chunks: &[ChunkRef]) -> Possession {
+        self.possessions.ask(node, chunks).await
     }
 
     /// Whether `node` says that it has all of `chunks` in its memory.

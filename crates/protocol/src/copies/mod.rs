@@ -75,14 +75,7 @@ impl<B> Copies<B> {
             }
             (_, Verdict::Applied, _) if op.frees() => self.remove(id),
             (_, Verdict::Missing, _) => self.remove(id),
-            (
-                SessionOp::Read { hold: false }
-                | SessionOp::Free(_)
-                | SessionOp::Share(_)
-                | SessionOp::Bind(..),
-                _,
-                Some(session),
-            ) => {
+            (SessionOp::Read { hold: false } | SessionOp::Free(_) | SessionOp::Adopt, _, Some(session)) => {
                 if self.get(id).is_some_and(|copy| copy.handle().incarnation != session.incarnation) {
                     self.remove(id);
                 }

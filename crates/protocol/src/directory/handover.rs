@@ -202,9 +202,6 @@ impl Handover {
             let generation = old.token.generation + 1;
             // A saved state may be of any age, so only a running backup's counts.
             longest.take_if(|_| sealed.iter().any(|member| topology.is_proved_dead(*member)));
-            if let Some(state) = longest {
-                sealed.iter().for_each(|backup| state.leave_out_chains_of(*backup));
-            }
             let cut = ShardState::after_loss(longest.as_ref(), generation, topology.last_erasure);
             // No replica of the old generation is any part of that cut.
             (self.plan, self.phase, self.veteran) = (Plan::Restart, Phase::Cut(cut), None);

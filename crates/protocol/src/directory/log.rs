@@ -261,18 +261,9 @@ impl Log {
         let (mut tail, mut withheld) = (std::mem::take(&mut self.tail), std::mem::take(&mut self.withheld));
         withheld.release(self.followers.iter().map(|it| it.has).min().unwrap_or(u64::MAX), out);
         for entry in self.between(state.index(), through.clamp(state.index(), self.end())) {
-            let (index, chain) =
-                (state.index() + 1, entry.command.session().filter(|it| it.as_chain().is_some()));
-            let recovers = |backup: &NodeId| chain.is_some_and(|id| state.would_recover(*backup, id));
-            let before: SmallVec<[_; 2]> = self.followers.iter().map(|it| it.node).filter(recovers).collect();
-            let may_bring_back = |backup: &Follower, slot| {
-                backup.has < index
-                    && (!entry.command.replaces_puts()
-                        || before.contains(&backup.node)
-                        || backup.has < withheld.last_disowning(backup.node, slot))
-            };
+            let index = state.index() + 1;
             if let Some(slot) = state.removal_by(&entry.command)
-                && self.followers.iter().any(|backup| may_bring_back(backup, slot))
+                && self.followers.iter().any(|backup| backup.has < index)
                 && Safeguard::RemovalsAwaitEveryBackup.is_on()
             {
                 withheld.note_removal(slot, index);
@@ -280,10 +271,6 @@ impl Log {
             let reply = state.apply(entry, &mut |holder, notice| {
                 withheld.send(Scope::Slot(notice.session.slot()), holder, Message::Notice(notice), out)
             });
-            if let Some(id) = chain {
-                let disowning = before.into_iter().filter(|backup| !state.would_recover(*backup, id));
-                disowning.for_each(|backup| withheld.note_disowning(backup, id.slot(), index));
-            }
             let reply = Message::Reply { id: entry.id, token: config.token, reply };
             withheld.send(Scope::of(&entry.command), entry.from, reply, out);
             tail.record(entry, state, out.transfers.large_size());

@@ -424,6 +424,6 @@ mod tests {
 
     fn reply(token: Token) -> Reply {
         let as_of = Stamp { generation: token.generation, index: 1 };
-        Reply { verdict: Verdict::Applied, as_of, session: None, link: None, attached: Vec::new() }
+        Reply { verdict: Verdict::Applied, as_of, session: None }
     }
 }

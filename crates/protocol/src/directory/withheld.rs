@@ -3,16 +3,13 @@
 //! An entry commits on either backup, and a lost shard [recovers](crate::state::ShardState::recovered) from either. So nobody
 //! is told anything about a name until every backup has its last removal. Other names go on. A new group ends the wait too,
 //! since each of its members has the whole cut or no state at all.
-//!
-//! A put that replaces blocks need not wait for a backup that [would not recover](crate::state::ShardState::would_recover) their
-//! chain, provided that this backup has the entry which made it so.
 
 use std::collections::BTreeMap;
 
 use tensorkeel_core::{NodeId, Slot};
 
 use super::message::{Message, Outbox};
-use crate::state::{Command, LinkOp, Notice};
+use crate::state::{Command, Notice};
 
 /// Further replies are dropped. Their requests are sent again.
 const MAX_MESSAGES: usize = 16_384;
@@ -23,8 +20,6 @@ pub(super) struct Withheld {
     removals: BTreeMap<Slot, u64>,
     /// The greatest of those.
     last_removal: Option<u64>,
-    /// The same for the entries by which a backup has ceased to recover a chain.
-    disownings: BTreeMap<(NodeId, Slot), u64>,
     /// In the order in which they would have been sent.
     messages: Vec<Waiting>,
     /// How many entries every backup has.
@@ -54,8 +49,6 @@ impl Scope {
     pub(super) fn of(command: &Command) -> Self {
         match command {
             Command::Flush => Self::Shard,
-            // It may have won its key only because the chain of that name has gone.
-            Command::Link(_, LinkOp::Claim(key, _)) => Self::Slot(key.slot()),
             _ => command.session().map_or(Self::Nothing, |id| Self::Slot(id.slot())),
         }
     }
@@ -67,17 +60,6 @@ impl Withheld {
             self.removals.insert(slot, index);
             self.last_removal = Some(index);
         }
-    }
-
-    pub(super) fn note_disowning(&mut self, backup: NodeId, slot: Slot, index: u64) {
-        if index > self.shared {
-            self.disownings.insert((backup, slot), index);
-        }
-    }
-
-    /// How many entries `backup` must have to know which chains of `slot` it does not recover.
-    pub(super) fn last_disowning(&self, backup: NodeId, slot: Slot) -> u64 {
-        self.disownings.get(&(backup, slot)).copied().unwrap_or(0)
     }
 
     /// Sends `message`, now or once every backup has the removals in `scope`.
@@ -114,7 +96,6 @@ impl Withheld {
         self.shared = shared;
         self.last_removal.take_if(|index| *index <= shared);
         self.removals.retain(|_, index| *index > shared);
-        self.disownings.retain(|_, index| *index > shared);
         for Waiting { to, message, .. } in self.messages.extract_if(.., |it| it.index <= shared) {
             out.send(to, message);
         }

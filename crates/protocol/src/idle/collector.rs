@@ -15,9 +15,8 @@ use super::departures::Departures;
 use super::look::{Look, Progress};
 use super::{MIN_SLACK, MISSED_FOR, slack};
 use crate::Time;
-use crate::chains::first_own;
 use crate::directory::Topology;
-use crate::state::{MAX_ENTRIES, Session, ShardState, ShardTime, prefix};
+use crate::state::{MAX_ENTRIES, Session, ShardState, ShardTime};
 
 /// The age of a record's first look without a hint, unless `forget_lost_after` is shorter.
 const FIRST_LOOK: Duration = Duration::from_secs(600);
@@ -309,10 +308,7 @@ impl Collector {
     /// A snapshot is kept by what it inherited, whoever uses that, and so is a pinned fork.
     fn own(&self, id: &SessionId, record: &Session, idle: Duration, is_orphan: bool) -> Option<Range<usize>> {
         let all = record.chunks.len();
-        let first = match id.as_chain() {
-            Some(head) => first_own(&id.namespace, head, record.chunks.iter()),
-            None => prefix(record.chunks.iter().copied(), record.inherited).count(),
-        };
+        let first = record.first_own();
         let is_overtaken = idle >= self.forget_lost_after
             && (id.as_chain().is_some() || !is_snapshot(record))
             && self.horizons.get(&id.namespace).is_some_and(|(used, _)| *used > record.used);

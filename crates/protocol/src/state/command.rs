@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp, Tenant};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Tenant};
 
-use super::{
-    Anchor, ChunkKeys, Ending, KnownChunks, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses,
-};
+use super::{AttachedTo, ChunkKeys, KnownChunks, Origin, Seen, Session, ShardTime, Terms, Uses};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,13 +34,9 @@ pub struct RequestId(pub u64);
 pub enum Command {
     /// About one session.
     Session(SessionId, SessionOp),
-    /// About the links of keys in one namespace.
-    Link(Namespace, LinkOp),
     /// Sent in place of a write whose caller has given up. It yields the write's verdict if that has
     /// landed, and otherwise makes sure that it never will. It lists the session that the write would have.
     Cancel(Option<SessionId>),
-    /// As [`SessionOp::Create`], for a chain that inherits. It is superseded if a fence has come in between.
-    Branch(SessionId, Vec<ChunkRef>, Branching, ChunkKeys),
     /// Refuses every branch that was prepared before. So a listing that follows it shows all heirs of what had been freed.
     Fence,
     /// Reports uses that have not passed through the log. Without any, it only brings the shard's time up to date.
@@ -69,16 +63,11 @@ pub struct Branching {
 }
 
 impl Command {
-    /// Whether all that it can remove are blocks of a chain which a put has found lost.
-    pub(crate) fn replaces_puts(&self) -> bool {
-        matches!(self, Self::Session(id, SessionOp::Append { .. }) | Self::Keyed(id, SessionOp::Append { .. }, _) if id.as_chain().is_some())
-    }
-
     /// Whether it can be repeated or abandoned at any time without harm.
     pub fn is_read(&self) -> bool {
         matches!(
             self,
-            Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_) | SessionOp::Keeps { .. })
+            Self::Session(_, SessionOp::Read { .. } | SessionOp::Keeps(_))
                 | Self::Used(_)
                 | Self::Describe(..)
                 | Self::Forget(_)
@@ -96,7 +85,6 @@ impl Command {
     pub(crate) fn writing_tenant(&self) -> Option<&str> {
         match self {
             Self::Session(id, op) | Self::Keyed(id, op, _) if op.is_use() => id.namespace.tenant(),
-            Self::Branch(id, ..) => id.namespace.tenant(),
             _ => None,
         }
     }
@@ -104,7 +92,7 @@ impl Command {
     /// The session that its reply tells of.
     pub(crate) fn session(&self) -> Option<&SessionId> {
         match self {
-            Self::Session(id, _) | Self::Keyed(id, ..) | Self::Branch(id, ..) => Some(id),
+            Self::Session(id, _) | Self::Keyed(id, ..) => Some(id),
             Self::Cancel(id) => id.as_ref(),
             _ => None,
         }
@@ -154,33 +142,33 @@ pub enum SessionOp {
     StandIn,
     /// Opens it if it has exactly these chunks. It never creates it.
     Reopen(Vec<ChunkRef>),
-    /// As `Create`, for a chain that is attached to a session.
-    CreateAttached(Vec<ChunkRef>, Arc<PutFor>),
-    /// A put for a session, or for none, relies on the chain. That renews its attachment to that
-    /// session, and ends one to any other.
-    Share(Option<Arc<PutFor>>),
-    /// Frees the chain if it is attached to the session with this hash, and this ending covers it.
-    FreeAttached(KeyId, Ending),
-    /// Binds the chain to this position in the shard of the session with this hash, if it is attached to that and unbound.
-    Bind(KeyId, Stamp),
-    /// Changes nothing, and lists nothing. It is applied if the session that stood at this position still does.
-    Stands(Stamp),
-    /// The same for a chain that is bound to this position, if to any. It is a conflict if the chain is unbound and the
-    /// name may have been freed since its put. It is superseded if the session has lost the chain's anchor.
-    Keeps {
-        /// See [`super::AttachedTo::bound_at`].
-        bound_at: Option<Stamp>,
-        /// See [`super::AttachedTo::put_after`].
-        put_after: Stamp,
-        /// See [`super::AttachedTo::anchor`].
-        anchor: Option<Anchor>,
-    },
+    /// As `Create`, for a chain. It is superseded if a fence has come in the way of its inheritance.
+    ///
+    /// One in the slot of the session for which it is put gets that session's verdict, unless that [keeps](super::ShardState::keeps) it.
+    CreateChain(Box<NewChain>),
+    /// A put relies on this chain, which is therefore no longer a recovered one.
+    Adopt,
+    /// Changes nothing, and lists nothing. Its verdict is that of [`super::ShardState::keeps`].
+    Keeps(Terms),
     /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
     ///
     /// It creates no session of a name that has been freed lately, since it may have been sent before that.
     OpenKnowing(KnownChunks),
+}
+
+/// See [`SessionOp::CreateChain`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewChain {
+    /// What it inherits, and then its first put.
+    pub chunks: Vec<ChunkRef>,
+    /// How many blocks it inherits,
+    pub inherited: u32,
+    /// and from where.
+    pub branching: Option<Branching>,
+    /// The session for which it is put.
+    pub attached_to: Option<AttachedTo>,
 }
 
 /// See [`SessionOp::Retain`].
@@ -211,7 +199,8 @@ impl SessionOp {
     /// The chunks that it brings.
     pub fn chunks(&self) -> &[ChunkRef] {
         match self {
-            Self::Create(chunks) | Self::CreateAttached(chunks, _) | Self::Append { chunks, .. } => chunks,
+            Self::Create(chunks) | Self::Append { chunks, .. } => chunks,
+            Self::CreateChain(new) => &new.chunks,
             Self::Replace(replacement) => std::slice::from_ref(&replacement.copy),
             _ => &[],
         }
@@ -219,7 +208,7 @@ impl SessionOp {
 
     /// Whether it creates a session with the chunks that it brings.
     pub fn creates(&self) -> bool {
-        matches!(self, Self::Create(_) | Self::CreateAttached(..))
+        matches!(self, Self::Create(_) | Self::CreateChain(_))
     }
 
     /// Whether it is a use of the session, once it has been applied. A move is none.
@@ -233,20 +222,16 @@ impl SessionOp {
 
     /// Whether the session is gone once it has been applied.
     pub fn frees(&self) -> bool {
-        matches!(self, Self::Free(_) | Self::Expire(_) | Self::FreeAttached(..))
+        matches!(self, Self::Free(_) | Self::Expire(_))
     }
 
     /// Whether the reply carries the session. The common turn's does not, so it is small however long the session.
     pub(super) fn lists(&self, verdict: Verdict) -> bool {
         match self {
             Self::Append { .. } => verdict == Verdict::Frozen,
-            Self::Expire(_)
-            | Self::Settle(_)
-            | Self::Replace(_)
-            | Self::AbortMove(_)
-            | Self::FreeAttached(..)
-            | Self::Stands(_)
-            | Self::Keeps { .. } => false,
+            Self::Expire(_) | Self::Settle(_) | Self::Replace(_) | Self::AbortMove(_) | Self::Keeps(_) => {
+                false
+            }
             _ => true,
         }
     }
@@ -261,10 +246,6 @@ pub struct Reply {
     pub as_of: Stamp,
     /// The session at that time, if the request lists it and it exists.
     pub session: Option<Arc<Session>>,
-    /// The link of the key that it claims, or after which it names a new chain, at that time.
-    pub link: Option<Link>,
-    /// After a free, also one that names no incarnation and so only lists, the chains that may be attached to the session.
-    pub attached: Vec<(Namespace, Link)>,
 }
 
 impl Reply {
@@ -286,7 +267,7 @@ pub enum Verdict {
     Missing,
     /// The epoch, incarnation or move that it names is over.
     Superseded,
-    /// Other blocks stand at that position, another move is under way, a put has renewed the attachment, or a free may have ended it.
+    /// Other blocks stand at that position, or another move is under way.
     Conflict,
     /// A move holds off appends for a moment.
     Frozen,

@@ -37,14 +37,13 @@ impl Frees {
         Self { recent_until: position, earlier_until: position, forgotten_until: position, ..Self::default() }
     }
 
-    /// Whether `id` may have been freed after the position `after`.
-    pub(super) fn may_have_freed(&self, id: &SessionId, after: Stamp) -> bool {
-        after < self.forgotten_until || self.has(id)
+    /// Whether the name with this hash may have been freed after the position `after`.
+    pub(super) fn may_have_freed(&self, name: KeyId, after: Stamp) -> bool {
+        after < self.forgotten_until || self.has(name) && after < self.recent_until
     }
 
-    /// Whether it remembers a free of `id`.
-    pub(super) fn has(&self, id: &SessionId) -> bool {
-        let name = id.hash_key();
+    /// Whether it remembers a free of the name with this hash.
+    pub(super) fn has(&self, name: KeyId) -> bool {
         self.recent.get(&name).or(self.earlier.get(&name)).is_some()
     }
 

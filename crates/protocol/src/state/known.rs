@@ -18,14 +18,12 @@ impl KnownChunks {
     /// It covers the hints too, which comparisons of chunks leave out.
     pub fn of(chunks: &[ChunkRef]) -> Self {
         let mut text = Vec::with_capacity(size_of_val(chunks));
-        for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in, cut, is_state } in chunks {
-            let (stripe, claimed_in) = (stripe.map_or(0, |it| it.0.get()), claimed_in.map_or(0, u32::from));
+        for &ChunkRef { id, blocks, bytes, first_key, stripe, cut, is_state } in chunks {
+            let stripe = stripe.map_or(0, |it| it.0.get());
             text.extend_from_slice(&id.0.0);
             text.extend_from_slice(&first_key.to_bits().to_le_bytes());
             text.extend_from_slice(
-                [blocks, bytes, stripe, claimed_in, cut.0, is_state.into()]
-                    .map(u32::to_le_bytes)
-                    .as_flattened(),
+                [blocks, bytes, stripe, cut.0, is_state.into()].map(u32::to_le_bytes).as_flattened(),
             );
         }
         Self { count: chunks.len() as u32, digest: Digest::of(&text) }

@@ -9,7 +9,6 @@ mod erasures;
 mod frees;
 mod keys;
 mod known;
-mod links;
 mod pieces;
 mod receipts;
 mod recovered;
@@ -23,17 +22,17 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Slot, Stamp};
+use tensorkeel_core::{NodeId, SessionId, ShardConfig, Slot, Stamp};
 
-pub use attachment::{Anchor, AttachedTo, Ending, PutFor, ended_until};
+pub use attachment::{Anchor, AttachedTo, Terms};
 pub use command::{
-    Branching, Change, Command, Entry, Notice, Replacement, Reply, RequestId, Retaining, SessionOp, Verdict,
+    Branching, Change, Command, Entry, NewChain, Notice, Replacement, Reply, RequestId, Retaining, SessionOp,
+    Verdict,
 };
 use erasures::Erasures;
 use frees::Frees;
 pub use keys::{ChunkKeys, Fingerprint, Hint, Keys, Place};
 pub use known::KnownChunks;
-pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
 use receipts::Receipts;
@@ -43,9 +42,7 @@ use sessions::Sessions;
 pub(crate) use usage::lifetime;
 pub use usage::{Seen, ShardTime, Usage, Uses};
 
-use crate::Safeguard;
-
-/// The most sessions, chunks and links that a shard lists together. It bounds a handover, and a reply's list.
+/// The most sessions and chunks that a shard lists together. It bounds a handover, and a reply's list.
 pub const MAX_ENTRIES: usize = 1 << 22;
 
 /// The contents of one shard after some number of entries. A clone shares them, until either is changed.
@@ -58,7 +55,6 @@ pub struct ShardState {
     time: ShardTime,
     sessions: Sessions,
     keys: Keys,
-    links: Links,
     receipts: Receipts,
     frees: Frees,
     erasures: Erasures,
@@ -73,7 +69,6 @@ impl ShardState {
             time: ShardTime::default(),
             sessions: Sessions::default(),
             keys: Keys::default(),
-            links: Links::default(),
             receipts: Receipts::default(),
             frees: Frees::default(),
             erasures: Erasures::default(),
@@ -87,7 +82,7 @@ impl ShardState {
 
     /// How many names are listed.
     pub fn entries(&self) -> usize {
-        self.sessions.len() + self.links.len()
+        self.sessions.len()
     }
 
     /// Every session.
@@ -110,7 +105,7 @@ impl ShardState {
 
     /// Frees a little of a state that is no longer needed. Returns whether there was anything left.
     pub(crate) fn discard_some(&mut self) -> bool {
-        self.sessions.drop_leaf() || self.keys.drop_leaf() || self.links.drop_leaf()
+        self.sessions.drop_leaf() || self.keys.drop_leaf()
     }
 
     /// One session.
@@ -121,17 +116,6 @@ impl ShardState {
     /// The keys of its chains.
     pub fn keys(&self) -> &Keys {
         &self.keys
-    }
-
-    /// The links of its keys.
-    pub fn links(&self) -> &Links {
-        &self.links
-    }
-
-    /// The chain that has the put which began at `key`, or is about to have it.
-    pub fn chain_of(&self, namespace: &Namespace, key: KeyId) -> Option<KeyId> {
-        let named = || self.sessions.get(&SessionId::chain(namespace, key)).map(|_| key);
-        self.links.get(namespace, key).map(|link| link.chain).or_else(named)
     }
 
     /// The position of its last entry.
@@ -187,34 +171,10 @@ impl ShardState {
             Command::Session(id, op) | Command::Keyed(id, op, _) if op.lists(verdict) => {
                 self.sessions.get(id).cloned()
             }
-            Command::Cancel(Some(id)) | Command::Branch(id, ..) => self.sessions.get(id).cloned(),
+            Command::Cancel(Some(id)) => self.sessions.get(id).cloned(),
             _ => None,
         };
-        let link = match &entry.command {
-            Command::Session(id, op) | Command::Keyed(id, op, _) if op.creates() => self.link_at(id),
-            Command::Branch(id, ..) => self.link_at(id),
-            Command::Link(namespace, LinkOp::Claim(key, _)) => self.links.get(namespace, *key),
-            _ => None,
-        };
-        // A session that was lost or never opened may have chains too, and a free is repeated until they have gone.
-        let attached = match (&entry.command, verdict) {
-            // A repeat may find the name in use again. The reply shows that session, so its chains can be told apart.
-            (Command::Session(id, SessionOp::Free(_)), Verdict::Applied | Verdict::Missing)
-                if id.as_chain().is_none() =>
-            {
-                self.links.in_slot(id.slot())
-            }
-            (Command::Session(id, SessionOp::Expire(_)), Verdict::Applied)
-                if id.as_chain().is_none() && self.sessions.get(id).is_none() =>
-            {
-                self.links.in_slot(id.slot())
-            }
-            (Command::Session(id, SessionOp::Free(None)), _) if id.as_chain().is_none() => {
-                self.links.in_slot(id.slot())
-            }
-            _ => Vec::new(),
-        };
-        Reply { verdict, as_of: self.stamp, session, link, attached }
+        Reply { verdict, as_of: self.stamp, session }
     }
 
     fn execute(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
@@ -230,7 +190,7 @@ impl ShardState {
         let (id, op, keys) = match command {
             Command::Session(id, op) => (id, Some(op), None),
             Command::Keyed(id, op, keys) => (id, Some(op), Some(keys)),
-            Command::Branch(id, .., keys) | Command::Describe(id, keys) => (id, None, Some(keys)),
+            Command::Describe(id, keys) => (id, None, Some(keys)),
             _ => return,
         };
         let Some(chain) = id.as_chain() else { return };
@@ -243,25 +203,19 @@ impl ShardState {
 
     fn change_records(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
         match &entry.command {
-            Command::Session(id, SessionOp::Create(_) | SessionOp::CreateAttached(..))
-            | Command::Keyed(id, SessionOp::Create(_) | SessionOp::CreateAttached(..), _)
-            | Command::Branch(id, ..)
-                if self.link_at(id).is_some() && Safeguard::LinkExcludesChain.is_on() =>
-            {
-                Verdict::Conflict
-            }
-            Command::Session(id, SessionOp::Keeps { bound_at, put_after, .. })
-                if attachment::binding(*bound_at, self.stamp).is_none()
-                    && self.frees.may_have_freed(id, *put_after) =>
-            {
-                Verdict::Conflict
-            }
+            Command::Session(id, SessionOp::Keeps(terms)) => self.keeps(id, *terms),
             Command::Session(id, SessionOp::OpenKnowing(_))
-                if self.sessions.get(id).is_none() && self.frees.has(id) =>
+                if self.sessions.get(id).is_none() && self.frees.has(id.hash_key()) =>
             {
                 Verdict::Missing
             }
             Command::Session(id, op) | Command::Keyed(id, op, _) => {
+                if let SessionOp::CreateChain(new) = op
+                    && let Some(refusal) = self.refusal_of(id, new)
+                {
+                    return refusal;
+                }
+                let len = self.sessions.get(id).map_or(0, |record| record.len);
                 let verdict =
                     self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify);
                 // A session that has no record yet may have chains too, and its open may be on the way.
@@ -272,37 +226,22 @@ impl ShardState {
                 if (is_freed || verdict == Verdict::Applied && op.begins_list()) && !id.is_reserved() {
                     self.sessions.remove(self.stamp, &id.recovered(), notify);
                 }
+                match *op {
+                    _ if id.is_reserved() => {}
+                    _ if is_freed => self.remove_attached(id, 0, notify),
+                    // A first append may adopt only a part of a recovered list.
+                    SessionOp::Append { at, .. } if verdict == Verdict::Applied && (at < len || at == 0) => {
+                        self.remove_attached(id, at, notify)
+                    }
+                    _ => {}
+                }
                 verdict
-            }
-            Command::Link(namespace, LinkOp::Claim(key, link)) => match self.chain_of(namespace, *key) {
-                Some(_) if !self.links.get(namespace, *key).is_some_and(|old| link.supersedes(old)) => {
-                    Verdict::Conflict
-                }
-                None if self.room() == 0 => Verdict::Full,
-                _ => {
-                    self.links.insert(namespace, *key, *link);
-                    Verdict::Applied
-                }
-            },
-            Command::Link(namespace, LinkOp::Remove(links)) => {
-                links.iter().for_each(|(key, link)| self.links.remove(namespace, *key, *link));
-                Verdict::Applied
             }
             Command::Cancel(_) => Verdict::Cancelled,
             Command::Describe(..) | Command::Flush => Verdict::Applied,
             Command::Erase(tenant, version) => {
                 self.erasures.insert(tenant.as_str(), *version);
                 Verdict::Applied
-            }
-            Command::Branch(.., branching, _) if branching.since < self.fence => Verdict::Superseded,
-            Command::Branch(id, chunks, branching, _) => {
-                let (op, is_new) = (SessionOp::Create(chunks.clone()), self.sessions.get(id).is_none());
-                let verdict =
-                    self.sessions.apply((self.stamp, self.time), entry.from, id, &op, self.room(), notify);
-                if is_new {
-                    self.sessions.set_origin(id, branching.origin);
-                }
-                verdict
             }
             Command::Used(uses) => {
                 uses.iter().for_each(|(id, usage)| self.sessions.note_usage(self.time, id, *usage));
@@ -324,9 +263,13 @@ impl ShardState {
         MAX_ENTRIES.saturating_sub(self.entries().saturating_add(self.sessions.chunks()))
     }
 
-    /// The link of the key after which a chain is named.
-    fn link_at(&self, chain: &SessionId) -> Option<Link> {
-        self.links.get(&chain.namespace, chain.as_chain()?)
+    /// Why the chain `id` must not be created, if so.
+    fn refusal_of(&self, id: &SessionId, new: &NewChain) -> Option<Verdict> {
+        if new.branching.is_some_and(|it| it.since < self.fence) {
+            return Some(Verdict::Superseded);
+        }
+        let to = new.attached_to.as_ref().filter(|to| !to.is_stray(id))?;
+        Some(self.keeps(&to.session, to.terms)).filter(|verdict| *verdict != Verdict::Applied)
     }
 
     /// The part that belongs to `config`. Both halves of a split keep all receipts, so that a retry is
@@ -340,7 +283,6 @@ impl ShardState {
             fence: self.fence,
             time: self.time,
             sessions,
-            links: self.links.part_for(config),
             receipts: self.receipts.clone(),
             frees: self.frees.clone(),
             erasures: self.erasures.clone(),

@@ -3,14 +3,14 @@
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{KeyId, Namespace, SessionId};
+use tensorkeel_core::{KeyId, SessionId};
 
 use super::keys::Run;
-use super::{ChunkKeys, Command, Entry, Link, LinkOp, Session, SessionOp, ShardState};
+use super::{ChunkKeys, Command, Entry, Session, SessionOp, ShardState};
 
-/// Sizes are counted in chunks. A session's record takes about as many bytes as so many of those, and a link's so many.
+/// Sizes are counted in chunks. A session's record takes about as many bytes as so many of those, and a name's so many.
 const SESSION_SIZE: usize = 8;
-const LINK_SIZE: usize = 2;
+const NAME_SIZE: usize = 2;
 /// So many keys take as many bytes as a chunk.
 const KEYS_PER_CHUNK: usize = 6;
 
@@ -18,7 +18,6 @@ const KEYS_PER_CHUNK: usize = 6;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Piece {
     sessions: Vec<(SessionId, Session)>,
-    links: Vec<(Namespace, KeyId, Link)>,
     keys: Vec<(KeyId, Run)>,
 }
 
@@ -28,7 +27,6 @@ pub(crate) struct Pieces {
     state: ShardState,
     next_session: Bound<SessionId>,
     next_chunk: usize,
-    last_link: Option<(Namespace, KeyId)>,
     next_run: Bound<KeyId>,
     next_key: usize,
 }
@@ -38,7 +36,7 @@ impl ShardState {
     pub(crate) fn size(&self) -> usize {
         self.sessions
             .chunks()
-            .saturating_add(self.sessions.len() * SESSION_SIZE + self.links.len() * LINK_SIZE)
+            .saturating_add(self.sessions.len() * SESSION_SIZE)
             .saturating_add(self.keys.len() / KEYS_PER_CHUNK)
     }
 
@@ -59,7 +57,6 @@ impl ShardState {
                 state: self,
                 next_session: Bound::Unbounded,
                 next_chunk: 0,
-                last_link: None,
                 next_run: Bound::Unbounded,
                 next_key: 0,
             },
@@ -69,7 +66,6 @@ impl ShardState {
     /// Adds the next piece.
     pub(crate) fn extend(&mut self, piece: Piece) {
         piece.sessions.into_iter().for_each(|(id, part)| self.sessions.extend(id, part));
-        piece.links.into_iter().for_each(|(namespace, key, link)| self.links.insert(&namespace, key, link));
         piece.keys.iter().for_each(|(chain, part)| self.keys.extend(*chain, part));
     }
 }
@@ -81,13 +77,11 @@ impl Entry {
             |all: &ChunkKeys| all.iter().map(|(_, keys)| 1 + keys.len() / KEYS_PER_CHUNK).sum::<usize>();
         1 + match &self.command {
             Command::Session(_, SessionOp::Reopen(chunks)) => chunks.len(),
-            Command::Branch(_, chunks, _, keys) => chunks.len() + of_keys(keys),
             Command::Keyed(_, op, keys) => op.chunks().len() + of_keys(keys),
             Command::Describe(_, keys) => of_keys(keys),
             Command::Session(_, op) => op.chunks().len(),
-            Command::Link(_, LinkOp::Remove(links)) => links.len() * LINK_SIZE,
-            Command::Forget(nodes) => nodes.len() * LINK_SIZE,
-            Command::Used(uses) => uses.len() * LINK_SIZE,
+            Command::Forget(nodes) => nodes.len() * NAME_SIZE,
+            Command::Used(uses) => uses.len() * NAME_SIZE,
             _ => 0,
         }
     }
@@ -118,12 +112,6 @@ impl Pieces {
                 return Some(piece);
             }
         }
-        let links = self.state.links.iter_after(self.last_link.as_ref()).take(room.div_ceil(LINK_SIZE));
-        piece.links.extend(links.map(|(namespace, key, link)| (namespace.clone(), key, link)));
-        if let Some((namespace, key, _)) = piece.links.last() {
-            self.last_link = Some((namespace.clone(), *key));
-        }
-        room = room.saturating_sub(piece.links.len() * LINK_SIZE);
         for (chain, run) in self.state.keys.runs_from(self.next_run) {
             if room == 0 {
                 break;

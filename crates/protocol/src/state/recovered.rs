@@ -1,13 +1,13 @@
 //! What a shard begins with after the loss of its owner and a backup: the other backup's records, none of them confirmed.
 //!
-//! That backup has every acknowledged removal of what it recovers, but may lack appends. So no session goes on under its name: its list moves to
+//! That backup has every acknowledged removal, but may lack appends. So no session goes on under its name: its list moves to
 //! a reserved one, where only a search by keys finds it. A chain keeps its name, since that is how it is found. Hits on
 //! either are marked stale. Each record ends once it is adopted or freed, or after [`RECOVERED_FOR`].
 
 use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{NodeId, SessionId, Stamp};
+use tensorkeel_core::{SessionId, Stamp};
 
 use super::{Erasures, Frees, Holder, Session, SessionOp, ShardState, ShardTime};
 
@@ -29,30 +29,12 @@ impl ShardState {
         Self { erasures: Erasures::unknown_until(rules), ..next }
     }
 
-    /// Whether `backup` would recover the chain `id`, if this were its state.
-    ///
-    /// It recovers none that rests on its own memory. A put replaces those when it is silent, and so cannot wait for it.
-    pub(crate) fn would_recover(&self, backup: NodeId, id: &SessionId) -> bool {
-        self.session(id).is_some_and(|record| id.as_chain().is_none() || !record.rests_on(backup))
-    }
-
-    /// Removes what `backup`, whose state this is, [does not recover](Self::would_recover).
-    pub(crate) fn leave_out_chains_of(&mut self, backup: NodeId) {
-        let ids = self.sessions().map(|(id, _)| id).filter(|id| !self.would_recover(backup, id));
-        for id in Vec::from_iter(ids.cloned()) {
-            self.sessions.remove(self.stamp, &id, &mut |_, _| ());
-            id.as_chain().into_iter().for_each(|chain| self.keys.truncate(chain, 0));
-        }
-    }
-
     /// The state of a backup that has yet to be sent any. It knows of no free of its generation.
     pub(crate) fn bare(generation: u32) -> Self {
         Self { frees: Frees::unknown_until(Stamp { generation, index: u64::MAX }), ..Self::empty(generation) }
     }
 
     /// What `generation` recovers, if this is all that is left of the one before.
-    ///
-    /// Links are left out, since the holders of their chains claim them again.
     pub fn recovered(&self, generation: u32) -> Self {
         // A replica that has applied no entry counts as having no contents.
         let stamp = Stamp { generation, index: 1 };
@@ -76,12 +58,7 @@ impl ShardState {
 }
 
 impl Session {
-    /// Whether `node` is its home, or a former one that has not been released.
-    fn rests_on(&self, node: NodeId) -> bool {
-        self.home == node || self.holders.iter().any(|holder| holder.node == node && holder.needed)
-    }
-
-    /// It keeps its incarnation, which links and drops name, and its last use, by which the drives evict.
+    /// It keeps its incarnation, which drops name, and its last use, by which the drives evict.
     fn recovered(&self, epoch: Stamp, now: ShardTime) -> Self {
         let lifetime = (now.since(self.used) + RECOVERED_FOR).min(self.lifetime().unwrap_or(Duration::MAX));
         Self {
@@ -96,8 +73,7 @@ impl Session {
 
     /// `op` has been applied to the record `id`. A chain is adopted by any put that extends it or relies on it.
     pub(super) fn adopt_by(&mut self, id: &SessionId, op: &SessionOp, now: ShardTime) {
-        if self.is_recovered && id.as_chain().is_some() && (op.is_use() || matches!(op, SessionOp::Share(_)))
-        {
+        if self.is_recovered && id.as_chain().is_some() && (op.is_use() || *op == SessionOp::Adopt) {
             (self.is_recovered, self.retention) = (false, Retention::default());
             self.note_use(now);
         }

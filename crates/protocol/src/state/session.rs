@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
 
-use super::ShardTime;
-use super::{AttachedTo, PutFor};
+use super::{AttachedTo, ShardTime};
 
 /// Which blocks a session has, who may append to it, and where copies may be.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,7 +24,7 @@ pub struct Session {
     pub home: NodeId,
     /// The sum of the chunks' blocks.
     pub len: u32,
-    /// How many of its first blocks it was forked with.
+    /// How many of its first blocks it was forked with, or as a chain has inherited.
     pub inherited: u32,
     /// Its blocks.
     pub chunks: Vec<ChunkRef>,
@@ -37,7 +36,7 @@ pub struct Session {
     pub retention: Retention,
     /// When that was last set, or else its incarnation.
     pub retained_at: Stamp,
-    /// For a chain that has been put only for sessions of one name, that name.
+    /// For a chain that has been put for a session, that session.
     pub attached_to: Option<Arc<AttachedTo>>,
     /// The chain from which it inherited, if it is one itself.
     pub origin: Option<Origin>,
@@ -114,9 +113,9 @@ impl Session {
         self.home == node || self.holders.iter().any(|holder| holder.node == node)
     }
 
-    /// A put for `session`, or for none, relies on this chain.
-    pub(super) fn share(&mut self, now: Stamp, session: Option<&PutFor>) {
-        self.attached_to = self.attached_to.take().and_then(|to| to.shared(now, session)).map(Arc::new);
+    /// The index of its first chunk that it did not inherit.
+    pub fn first_own(&self) -> usize {
+        prefix(self.chunks.iter().copied(), self.inherited).count()
     }
 
     /// Whether exactly `chunks` stand at position `at`.

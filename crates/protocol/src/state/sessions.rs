@@ -4,12 +4,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, KeyId, NodeId, SessionId, Stamp};
 
-use super::attachment::binding;
+use super::attachment::name_of;
 use super::shared_map::SharedMap;
 use super::{
-    AttachedTo, Change, Holder, Move, Notice, Origin, Replacement, Session, SessionOp, ShardTime, Usage,
+    AttachedTo, Change, Holder, Move, NewChain, Notice, Replacement, Session, SessionOp, ShardTime, Usage,
     Verdict, prefix,
 };
 use crate::Safeguard;
@@ -21,6 +21,8 @@ pub(super) struct Sessions {
     by_id: SharedMap<SessionId, Arc<Session>>,
     /// How many chunks they list together.
     chunks: usize,
+    /// The chains that lie in the slot of the session for which they were put, by the hash of its name.
+    attached: SharedMap<(KeyId, Option<SessionId>), ()>,
 }
 
 /// One entry being applied to a session that exists.
@@ -49,11 +51,12 @@ impl Sessions {
     pub(super) fn retain(&mut self, keep: impl Fn(&SessionId) -> bool) {
         let kept = self.by_id.iter().filter(|(id, _)| keep(id));
         self.by_id = kept.map(|(id, session)| (id.clone(), session.clone())).collect();
+        self.attached = self.by_id.iter().filter_map(|(id, it)| Some((place_of(id, it)?, ()))).collect();
         self.chunks = self.by_id.iter().map(|(_, session)| session.chunks.len()).sum();
     }
 
     pub(super) fn drop_leaf(&mut self) -> bool {
-        self.by_id.drop_leaf()
+        self.by_id.drop_leaf() || self.attached.drop_leaf()
     }
 
     pub(super) fn chunks(&self) -> usize {
@@ -67,12 +70,24 @@ impl Sessions {
         self.by_id.iter_from(from)
     }
 
+    /// The chains in its slot that were put for the session whose name has this hash.
+    pub(super) fn attached_to(&self, name: KeyId) -> impl Iterator<Item = (&SessionId, &AttachedTo)> {
+        let places = self.attached.iter_from(Bound::Included((name, None))).map(|(place, ())| place);
+        places.take_while(move |(of, _)| *of == name).filter_map(|(_, chain)| {
+            let chain = chain.as_ref()?;
+            Some((chain, self.get(chain)?.attached_to.as_deref()?))
+        })
+    }
+
     /// Adds a session, or the next chunks of one.
     pub(super) fn extend(&mut self, id: SessionId, part: Session) {
         self.chunks = self.chunks.saturating_add(part.chunks.len());
         match self.by_id.get_mut(&id) {
             Some(session) => Arc::make_mut(session).chunks.extend(part.chunks),
-            None => self.by_id.insert(id, Arc::new(part)),
+            None => {
+                place_of(&id, &part).into_iter().for_each(|place| self.attached.insert(place, ()));
+                self.by_id.insert(id, Arc::new(part))
+            }
         }
     }
 
@@ -83,13 +98,27 @@ impl Sessions {
             notify(node, Notice { session: id.clone(), as_of, change: Change::Freed });
         }
         self.chunks = self.chunks.saturating_sub(session.chunks.len());
+        self.forget(id);
+    }
+
+    fn forget(&mut self, id: &SessionId) {
+        self.get(id)
+            .and_then(|it| place_of(id, it))
+            .into_iter()
+            .for_each(|place| self.attached.remove(&place));
         self.by_id.remove(id);
     }
 
-    pub(super) fn set_origin(&mut self, id: &SessionId, origin: Origin) {
-        if let Some(session) = self.by_id.get_mut(id) {
-            Arc::make_mut(session).origin = Some(origin);
-        }
+    fn new_chain(&self, id: &SessionId, new: &NewChain, now: Stamp, home: NodeId) -> Session {
+        let attached_to = new.attached_to.clone().map(|mut to| {
+            // So one question vouches for all the chains of a session.
+            let session = self.get(&to.session).filter(|_| !to.is_stray(id));
+            to.terms.since = session.map_or(to.terms.since, |it| it.incarnation);
+            Arc::new(to)
+        });
+        let (record, origin) =
+            (Session::new(now, home, new.chunks.clone()), new.branching.map(|it| it.origin));
+        Session { inherited: new.inherited.min(record.len), origin, attached_to, ..record }
     }
 
     pub(super) fn note_usage(&mut self, now: ShardTime, id: &SessionId, usage: Usage) {
@@ -108,18 +137,18 @@ impl Sessions {
         notify: &mut dyn FnMut(NodeId, Notice),
     ) -> Verdict {
         let Some(session) = self.by_id.get_mut(id) else {
-            let (chunks, attached_to) = match op {
-                SessionOp::Open | SessionOp::OpenKnowing(_) if !id.is_reserved() => (Vec::new(), None),
-                SessionOp::Create(chunks) => (chunks.clone(), None),
-                SessionOp::CreateAttached(chunks, to) => {
-                    (chunks.clone(), Some(Arc::new(AttachedTo::new(now, to))))
+            let record = match op {
+                SessionOp::Open | SessionOp::OpenKnowing(_) if !id.is_reserved() => {
+                    Session::new(now, from, Vec::new())
                 }
+                SessionOp::Create(chunks) => Session::new(now, from, chunks.clone()),
+                SessionOp::CreateChain(new) => self.new_chain(id, new, now, from),
                 _ => return Verdict::Missing,
             };
-            if chunks.len() >= room {
+            if record.chunks.len() >= room {
                 return Verdict::Full;
             }
-            self.extend(id.clone(), Session { attached_to, used: time, ..Session::new(now, from, chunks) });
+            self.extend(id.clone(), Session { used: time, ..record });
             return Verdict::Applied;
         };
         let notify = &mut |node, change| notify(node, Notice { session: id.clone(), as_of: now, change });
@@ -134,7 +163,7 @@ impl Sessions {
             Arc::make_mut(session).note_use(time);
         }
         if verdict == Verdict::Applied && op.frees() {
-            self.by_id.remove(id);
+            self.forget(id);
         } else {
             self.chunks = self.chunks.saturating_add(session.chunks.len());
         }
@@ -150,42 +179,19 @@ impl Edit<'_> {
         match op {
             SessionOp::Open | SessionOp::OpenKnowing(_) => self.rehome(),
             SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => {
-                session.attached_to = None;
                 self.rehome()
             }
-            SessionOp::CreateAttached(chunks, to) if session.chunks == *chunks => {
-                session.share(self.now, Some(to));
-                self.rehome()
-            }
-            SessionOp::Create(_) | SessionOp::CreateAttached(..) | SessionOp::Reopen(_) => {
+            SessionOp::CreateChain(new) if is_repeated_by(session, new) => self.rehome(),
+            SessionOp::Create(_) | SessionOp::CreateChain(_) | SessionOp::Reopen(_) => {
                 return Verdict::Conflict;
             }
-            SessionOp::Share(with) => session.share(self.now, with.as_deref()),
-            SessionOp::FreeAttached(to, ending) => {
-                let attached = session.attached_to.as_ref().filter(|it| it.session == *to);
-                match attached.map_or(Verdict::Superseded, |it| it.judge(*ending)) {
-                    Verdict::Applied => self.announce_free(),
-                    refusal => return refusal,
-                }
-            }
-            SessionOp::Bind(to, at) => {
-                match session.attached_to.as_mut().filter(|it| it.session == *to && it.binding(*at).is_none())
-                {
-                    Some(attached) => Arc::make_mut(attached).bound_at = Some(*at),
-                    None => return Verdict::Superseded,
-                }
-            }
-            SessionOp::Stands(at) if session.incarnation <= *at => {}
-            SessionOp::Keeps { bound_at: at, anchor, .. }
-                if binding(*at, self.now).is_none_or(|at| session.incarnation <= at)
-                    && anchor.is_none_or(|it| it.holds_in(&session.chunks)) => {}
             SessionOp::Replace(replacement) => return self.replace(replacement),
             SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
                 return self.append(is_home, *at, *truncate, chunks);
             }
             SessionOp::Read { hold: true } => self.hold(),
-            SessionOp::Read { hold: false } => {}
+            SessionOp::Read { hold: false } | SessionOp::Adopt => {}
             SessionOp::StandIn => self.stand_in(),
             SessionOp::Free(incarnation) if *incarnation == Some(session.incarnation) => self.announce_free(),
             SessionOp::Free(Some(_)) if !Safeguard::FreeNamesIncarnation.is_on() => self.announce_free(),
@@ -205,8 +211,7 @@ impl Edit<'_> {
             SessionOp::AbortMove(id) if moving(id).is_some() => session.moving = None,
             SessionOp::Free(_)
             | SessionOp::Expire(_)
-            | SessionOp::Stands(_)
-            | SessionOp::Keeps { .. }
+            | SessionOp::Keeps(_)
             | SessionOp::Retain(..)
             | SessionOp::Settle(_)
             | SessionOp::Freeze(_)
@@ -326,6 +331,18 @@ impl Edit<'_> {
             (self.notify)(node, Change::Freed);
         }
     }
+}
+
+/// Whether `new` has the chunks of `chain`, and would end with it.
+fn is_repeated_by(chain: &Session, new: &NewChain) -> bool {
+    let end = |to: &AttachedTo| (to.session.clone(), to.terms.anchor);
+    chain.chunks == new.chunks && chain.attached_to.as_deref().map(end) == new.attached_to.as_ref().map(end)
+}
+
+/// Its key in [`Sessions::attached`], if it has one.
+fn place_of(id: &SessionId, record: &Session) -> Option<(KeyId, Option<SessionId>)> {
+    let to = record.attached_to.as_ref().filter(|to| !to.is_stray(id))?;
+    Some((name_of(&to.session), Some(id.clone())))
 }
 
 fn away(holder: &Holder) -> Change {

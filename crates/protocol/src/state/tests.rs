@@ -1,6 +1,6 @@
 //! The edges of the rules. How they hold up together is the simulator's business.
 
-use tensorkeel_core::{ChunkId, ChunkRef, Digest, Incarnation, Name, Namespace, NodeKey, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, Digest, Incarnation, KeyId, Name, Namespace, NodeKey, SessionId};
 
 use super::*;
 
@@ -37,6 +37,14 @@ impl Shard {
         self.state.apply(&entry, &mut |node, _| self.notified.push(node))
     }
 
+    /// Puts the chunk of this number for the session, in its slot.
+    fn put_for(&mut self, id: u64, number: u8, since: Stamp, anchor: Option<Anchor>) -> Verdict {
+        let chain = SessionId::chain(&session().namespace, KeyId::in_slot(session().slot(), number.into()));
+        let attached_to = Some(AttachedTo { session: session(), terms: Terms { since, anchor } });
+        let new = NewChain { chunks: vec![chunk(number, 1)], attached_to, ..NewChain::default() };
+        self.apply(B, id, Command::Session(chain, SessionOp::CreateChain(Box::new(new)))).verdict
+    }
+
     fn chunks(&mut self) -> Vec<ChunkRef> {
         self.ask(B, 0, SessionOp::Read { hold: false }).session.unwrap().chunks.clone()
     }
@@ -46,8 +54,11 @@ impl Shard {
 fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() {
     let (mut shard, before) = Shard::with_session(&[]);
     let (chain, origin) = (SessionId::chain(&session().namespace, KeyId(1)), Origin::of(KeyId(2), before));
-    let branch =
-        |since| Command::Branch(chain.clone(), vec![chunk(1, 1)], Branching { origin, since }, Vec::new());
+    let branch = |since| {
+        let branching = Some(Branching { origin, since });
+        let new = NewChain { chunks: vec![chunk(1, 1)], branching, ..NewChain::default() };
+        Command::Session(chain.clone(), SessionOp::CreateChain(Box::new(new)))
+    };
 
     let after = shard.apply(B, 1, Command::Fence).as_of;
     shard.state = shard.state.into_pieces().0;
@@ -55,6 +66,45 @@ fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() 
     let refused = shard.apply(A, 2, branch(before));
     assert_eq!((refused.verdict, refused.session), (Verdict::Superseded, None));
     assert_eq!(shard.apply(A, 3, branch(after)).session.unwrap().origin, Some(origin));
+}
+
+#[test]
+fn one_entry_removes_a_session_s_blocks_and_what_was_put_for_them_also_after_a_loss() {
+    for is_lost in [false, true] {
+        let chunks = [chunk(1, 2), chunk(2, 2)];
+        let (mut shard, mut epoch) = Shard::with_session(&chunks);
+        let anchors =
+            [None, Some(1), Some(2)].map(|it| it.map(|it| Anchor::after(chunks[..it].iter().copied())));
+        for (number, anchor) in (1..).zip(anchors) {
+            assert_eq!(shard.put_for(number.into(), number, Stamp::default(), anchor), Verdict::Applied);
+        }
+        let mut rewind = SessionOp::Append { epoch, at: 2, truncate: true, chunks: Vec::new() };
+        if is_lost {
+            shard.state = shard.state.recovered(2);
+            epoch = shard.ask(A, 4, SessionOp::Open).session.unwrap().epoch;
+            rewind = SessionOp::Append { epoch, at: 0, truncate: false, chunks: chunks[..1].into() };
+        }
+
+        shard.ask(A, 5, rewind);
+        assert_eq!(shard.state.entries(), 3);
+        shard.notified.clear();
+        shard.ask(A, 6, SessionOp::Free(Some(epoch)));
+
+        assert_eq!((&shard.state.sessions, shard.notified), (&Sessions::default(), vec![B, B]));
+    }
+}
+
+#[test]
+fn a_put_that_was_sent_before_a_free_is_none_of_the_next_session_s() {
+    let (mut shard, epoch) = Shard::with_session(&[]);
+    shard.ask(A, 2, SessionOp::Free(Some(epoch)));
+    assert_eq!(shard.put_for(1, 1, epoch, None), Verdict::Superseded);
+    assert_eq!(shard.put_for(2, 1, shard.state.stamp(), None), Verdict::Missing);
+
+    let reopened = shard.ask(A, 3, SessionOp::Open).as_of;
+
+    assert_eq!(shard.put_for(3, 1, epoch, None), Verdict::Superseded);
+    assert_eq!(shard.put_for(4, 1, reopened, None), Verdict::Applied);
 }
 
 #[test]
@@ -70,22 +120,22 @@ fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_tha
     assert_eq!(shard.chunks(), [chunk(1, 1)]);
 }
 
-fn keeps(bound_at: Option<Stamp>) -> SessionOp {
-    SessionOp::Keeps { bound_at, put_after: Stamp::default(), anchor: None }
+fn keeps(since: Stamp) -> SessionOp {
+    SessionOp::Keeps(Terms { since, anchor: None })
 }
 
 #[test]
-fn a_free_is_remembered_through_a_handover_and_ends_only_unbound_chains() {
+fn a_free_is_remembered_through_a_handover_and_ends_only_the_chains_that_may_be_older() {
     let (mut shard, first) = Shard::with_session(&[]);
-    let lost = Some(Stamp { generation: 0, index: 9 });
-    assert_eq!(shard.ask(B, 0, keeps(None)).verdict, Verdict::Applied);
+    let lost = Stamp { generation: 0, index: 9 };
+    assert_eq!(shard.ask(B, 0, keeps(lost)).verdict, Verdict::Applied);
 
     shard.ask(A, 2, SessionOp::Free(Some(first)));
     shard.state = shard.state.into_pieces().0;
     let second = shard.ask(A, 3, SessionOp::Open).as_of;
 
-    let verdicts = [None, lost, Some(first), Some(second)].map(|at| shard.ask(B, 0, keeps(at)).verdict);
-    assert_eq!(verdicts, [Verdict::Conflict, Verdict::Conflict, Verdict::Superseded, Verdict::Applied]);
+    let verdicts = [lost, first, second].map(|at| shard.ask(B, 0, keeps(at)).verdict);
+    assert_eq!(verdicts, [Verdict::Superseded, Verdict::Superseded, Verdict::Applied]);
 }
 
 #[test]
@@ -100,9 +150,9 @@ fn a_free_is_remembered_for_its_time_and_count_and_at_most_for_twice_those() {
             frees.expire(now);
             frees.insert((at(number + 1), now), &name(number));
             for earlier in [number / 5, number.saturating_sub(kept), number.saturating_sub(2 * kept)] {
-                assert!(frees.may_have_freed(&name(earlier), at(earlier)));
+                assert!(frees.may_have_freed(name(earlier).hash_key(), at(earlier)));
             }
-            assert!(!frees.may_have_freed(&session(), at(number.saturating_sub(kept))));
+            assert!(!frees.may_have_freed(session().hash_key(), at(number.saturating_sub(kept))));
             assert!(frees.recent.len() + frees.earlier.len() <= 2 * kept);
         }
         (1..=2).for_each(|batches| frees.expire(now + batches * REMEMBERED_FOR));
@@ -211,28 +261,28 @@ fn a_full_shard_refuses_to_grow_and_never_to_shrink() {
     let key = KeyId::of(&namespace, b"key");
     let open =
         Command::Session(SessionId { name: Name::new("other").unwrap(), ..session() }, SessionOp::Open);
-    let claim = Command::Link(namespace, LinkOp::Claim(key, Link { chain: key, epoch }));
+    let put = Command::Session(SessionId::chain(&namespace, key), SessionOp::CreateChain(Box::default()));
 
     assert_eq!(shard.apply(A, 2, open.clone()).verdict, Verdict::Full);
-    assert_eq!(shard.apply(A, 3, claim.clone()).verdict, Verdict::Full);
+    assert_eq!(shard.apply(A, 3, put.clone()).verdict, Verdict::Full);
     assert_eq!(shard.ask(A, 4, append(end - 1, &two)).verdict, Verdict::Full);
     assert_eq!(shard.ask(A, 5, append(end - 2, &two)).verdict, Verdict::Applied);
     assert_eq!(shard.ask(A, 6, append(end - 1, &[])).verdict, Verdict::Applied);
-    assert_eq!(shard.apply(A, 7, claim).verdict, Verdict::Applied);
+    assert_eq!(shard.apply(A, 7, put).verdict, Verdict::Applied);
     assert_eq!(shard.ask(A, 8, SessionOp::Free(Some(epoch))).verdict, Verdict::Applied);
     assert_eq!((shard.apply(A, 9, open).verdict, shard.state.room()), (Verdict::Applied, MAX_ENTRIES - 2));
 }
 
 #[test]
 fn a_state_is_put_together_from_pieces_of_any_size() {
-    let (mut shard, epoch) = Shard::with_session(&Vec::from_iter((0..20).map(|it| chunk(it, 1))));
+    let (mut shard, _) = Shard::with_session(&Vec::from_iter((0..20).map(|it| chunk(it, 1))));
     for number in 0..12u8 {
         let namespace = Namespace::new(["a", "b", "c"][usize::from(number % 3)]).unwrap();
-        let (key, name) = (KeyId::of(&namespace, &[number]), Name::new(&number.to_string()).unwrap());
+        let name = Name::new(&number.to_string()).unwrap();
         let create = SessionOp::Create(vec![chunk(1, 1); number.into()]);
         let id = 2 * u64::from(number);
-        shard.apply(B, id + 1, Command::Session(SessionId { namespace: namespace.clone(), name }, create));
-        shard.apply(B, id + 2, Command::Link(namespace, LinkOp::Claim(key, Link { chain: key, epoch })));
+        shard.apply(B, id + 1, Command::Session(SessionId { namespace, name }, create));
+        assert_eq!(shard.put_for(id + 2, number, shard.state.stamp(), None), Verdict::Applied);
     }
 
     for size in 1..=shard.state.size() {
@@ -245,13 +295,13 @@ fn a_state_is_put_together_from_pieces_of_any_size() {
 #[test]
 fn an_open_leaves_out_only_chunks_that_its_sender_knows_exactly() {
     let chunks = [chunk(1, 2), chunk(2, 2), chunk(3, 2)];
-    let claimed = ChunkRef { claimed_in: 1.try_into().ok(), ..chunks[0] };
+    let state = ChunkRef { is_state: true, ..chunks[0] };
     let cases = [
         (&chunks[..0], 3),
         (&chunks[..2], 1),
         (&chunks[..], 0),
         (&[chunks[0], chunk(2, 1)], 3),
-        (&[claimed], 3),
+        (&[state], 3),
         (&[chunks[0], chunks[1], chunks[2], chunk(4, 1)], 3),
     ];
     for (known, sent) in cases {

@@ -179,7 +179,6 @@ impl Search<'_> {
         let Move { request, kind, .. } = &self.moves[i];
         let mut next = state.clone();
         let fits = match kind {
-            Kind::Write(Some(Verdict::Conflict)) if next.may_conflict(&request.op) => true,
             // The reference knows neither uses nor holders, and to keep a record is always safe.
             Kind::Write(Some(Verdict::Superseded)) if matches!(request.op, SessionOp::Expire(_)) => true,
             Kind::Write(Some(verdict)) => next.apply(request.from, &request.op) == *verdict,
@@ -208,7 +207,7 @@ mod tests {
             |op, asked, answer, fenced| Request { from, op, asked, answer, last_token: None, fenced };
         let probe = |asked: u32, verdict| {
             let as_of = Stamp { generation: 1, index: asked.into() };
-            let reply = Reply { verdict, as_of, session: None, link: None, attached: Vec::new() };
+            let reply = Reply { verdict, as_of, session: None };
             request(SessionOp::BeginMove, asked, Some((asked + 1, reply)), None)
         };
         // The session is missing at 2 and there at 4, so the unanswered open must have come between them.

@@ -57,9 +57,9 @@ pub enum Promise {
     Survives,
     /// The last copy of a listed block is never called a spare.
     Kept,
-    /// Of the puts that begin at one key, the first wins for as long as its chunk can be had, and no loser is listed.
+    /// Of the puts that begin a chain at one key, the first wins until a chunk of that key is in doubt. No loser is listed.
     FirstWins,
-    /// An acknowledged put is found from its first key, for as long as it can be had.
+    /// An acknowledged put stays listed and kept, whatever other puts do.
     Reachable,
     /// What is pinned stays in memory, and what is being read stays in its place.
     Pinned,
@@ -100,7 +100,7 @@ impl Checks {
             Report::Asked(id, session, op) => return self.history.asked(node, *id, session, op),
             Report::Withdrawn(id) => return self.history.withdrawn(node, *id),
             Report::Cut(replica, cut) => return self.fencing.offered(*replica, *cut),
-            Report::Putting(ticket, chunks) => return self.puts.begun(*ticket, chunks),
+            Report::Putting(ticket, chunks, follows) => return self.puts.begun(*ticket, chunks, *follows),
             Report::Shaken(chunks) => return self.puts.excuse(|chunk| chunks.contains(&chunk)),
             Report::Reached(_) => return,
             Report::Finished(ticket, outcome) => self.puts.finished(*ticket, outcome),
@@ -127,7 +127,7 @@ impl Checks {
             Promise::Generation.require(goes_on || is_lost, || format!("{old:?} could have been sealed"));
         self.keep(verdict);
         if !goes_on {
-            self.puts.lost(old);
+            self.puts.excuse(|_| true);
         }
         let result = self.fencing.issued(old, &swap.new[0]);
         self.keep(result);

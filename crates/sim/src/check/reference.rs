@@ -51,12 +51,10 @@ impl Reference {
         Self { session: Some(live), newest: record.epoch, ..Self::of(id) }
     }
 
-    /// Whether `op` may be refused for something that is not part of the session: the link of a chain's key.
-    pub(super) fn may_conflict(&self, op: &SessionOp) -> bool {
-        self.is_chain && self.session.is_none() && matches!(op, SessionOp::Create(_))
-    }
-
     pub(super) fn apply(&mut self, from: NodeId, op: &SessionOp) -> Verdict {
+        if let SessionOp::CreateChain(new) = op {
+            return self.apply(from, &SessionOp::Create(new.chunks.clone()));
+        }
         let fresh = Label::Above(self.newest);
         let Some(live) = &mut self.session else {
             let blocks = match op {

@@ -69,9 +69,10 @@ impl Model {
             model("move", 0, 1, vec![move_to(1), append(2), free(0)]),
             model("there-and-back", 0, 1, vec![move_to(1), move_to(2)]),
             model("racing-puts", 0, 0, vec![Put(2, block(2, 2), true), Put(1, block(2, 3), true)]),
-            model("link-or-chain", 0, 0, vec![Put(1, block(2, 2), true), Put(0, block(2, 3), false)]),
+            model("racing-chains", 0, 0, vec![Put(2, block(2, 2), false), Put(1, block(2, 3), false)]),
+            model("append-or-chain", 0, 0, vec![Put(1, block(2, 2), true), Put(0, block(2, 3), false)]),
             model(
-                "replacement",
+                "lost-chunk",
                 0,
                 0,
                 vec![Evict(block(1, 1)), Put(0, block(1, 1), false), Put(1, block(1, 2), true)],

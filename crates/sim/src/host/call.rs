@@ -61,8 +61,6 @@ pub enum Outcome {
     Done(Vec<ChunkRef>),
     /// A put has lost its first key to this chunk.
     Lost(ChunkId),
-    /// A put has brought back the very chunk that its chain had lost.
-    Restored,
     /// The directory said no.
     Refused(Verdict),
     /// The node has no handle or copy to do it with, or nobody supplied the blocks in time.

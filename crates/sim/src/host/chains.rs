@@ -1,17 +1,16 @@
-//! Carries out the steps that [`Putting`] decides, and fetches and evicts the chunks of chains.
+//! Puts chunks into chains, and fetches and evicts them.
 //!
-//! Unlike a node, it does not first look for the put's keys in its own memory, so more puts contend.
+//! Unlike a node, it neither looks for the put's keys in its own memory nor tells their owners, so more puts meet in the shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, KeyId, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, KeyId, NodeId, SessionId};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
+use tensorkeel_protocol::chains::Predecessor;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
-use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
-use tensorkeel_protocol::state::{Command, LinkOp, Reply, SessionOp, Verdict};
+use tensorkeel_protocol::state::{NewChain, Reply, SessionOp, Verdict};
 
 use super::job::{Job, Machine, Stage};
 use super::sessions::Sessions;
@@ -24,22 +23,20 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 /// A put under way.
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Put {
-    putting: Putting,
     /// What a new chain would inherit.
     before: Vec<ChunkRef>,
     new: Vec<ChunkRef>,
-    /// The append under way, with its chunks.
-    append: Option<(Appending, Vec<ChunkRef>)>,
-    is_recovering: bool,
-    has_waited: bool,
+    append: Option<Appending>,
+    /// How many chains it has tried to create.
+    creations: u64,
 }
 
 /// What holders are asked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Seek {
+pub(super) enum Seek {
     /// The bytes of absent chunks, which may come from a write that is still under way.
     Bytes,
-    /// Whether they keep a chunk that begins with this key.
+    /// Whether they have a chunk that begins with this key. A node asks again, if that may still be under way.
     Rival(KeyHash),
 }
 
@@ -82,10 +79,6 @@ impl Sessions {
 
     pub(crate) fn is_putting_in(&self, chain: &SessionId) -> bool {
         self.jobs.iter().any(|job| job.session == *chain && matches!(job.machine, Machine::Put(_)))
-    }
-
-    pub(super) fn offers(&self, seek: Seek, chunk: ChunkId) -> bool {
-        if seek == Seek::Bytes { self.holds(chunk) } else { self.resident().any(|here| here == chunk) }
     }
 
     pub(super) fn evict(&mut self, chunk: ChunkId, out: &mut Output) {
@@ -135,98 +128,87 @@ impl Sessions {
 
     pub(super) fn begin_put(
         &mut self,
-        now: Time,
         job: &mut Job,
         new: &[ChunkRef],
         after: Option<KeyHash>,
         out: &mut Output,
     ) {
         let first_key = new[0].first_key;
-        let lineage = after
-            .and_then(|after| self.copies.iter().find_map(|(id, copy)| lineage(id, copy, after, first_key)));
-        let (predecessor, before) = lineage.unwrap_or((Predecessor::None, Vec::new()));
-        let (putting, step) = Putting::new(self.me, &job.session.namespace, first_key, predecessor);
+        let lineage = after.and_then(|after| {
+            self.copies.iter().find_map(|(id, copy)| Some((id.clone(), lineage(id, copy, after, first_key)?)))
+        });
+        let (chain, (predecessor, before)) =
+            lineage.unwrap_or((job.session.clone(), (Predecessor::Passed, Vec::new())));
         job.pins.extend(new.iter().map(|chunk| chunk.id));
-        let put =
-            Put { putting, before, new: new.to_vec(), append: None, is_recovering: false, has_waited: false };
-        job.machine = Machine::Put(Box::new(put));
-        job.follow_put(now, step, out);
+        job.machine = Machine::Put(Box::new(Put { before, new: new.to_vec(), append: None, creations: 0 }));
+        job.session = chain;
+        match predecessor {
+            Predecessor::Passed => job.create(self.me, out),
+            Predecessor::Home => job.stage = Stage::Extend,
+            Predecessor::Away => job.stage = Stage::Submit(SessionOp::Open),
+            Predecessor::Rival => job.stage = Stage::Submit(SessionOp::Read { hold: true }),
+        }
     }
 
     /// Takes a job through a stage that only chains have.
-    pub(super) fn advance_chain(
-        &mut self,
-        now: Time,
-        job: &mut Job,
-        directory: &mut Directory,
-        out: &mut Output,
-    ) {
+    pub(super) fn advance_chain(&mut self, now: Time, job: &mut Job, out: &mut Output) {
         match job.stage.clone() {
-            Stage::Link(op) => {
-                let namespace = job.session.namespace.clone();
-                let slot = job.put().new[0].first_key.within(&namespace).slot();
-                job.stage = Stage::Linking(directory.submit(now, slot, Command::Link(namespace, op)));
-            }
-            Stage::Extend(epoch) => self.extend(now, job, epoch, out),
+            Stage::Extend => self.extend(job),
             Stage::Seek(seek, first) => self.seek(now, job, seek, first, out),
             Stage::Seeking(seeking) => self.sought(now, job, &seeking, out),
             _ => unreachable!("sessions have that stage too"),
         }
     }
 
-    /// `op` is `None` for a request about a link.
     pub(super) fn put_replied(
         &mut self,
         now: Time,
         job: &mut Job,
-        op: Option<&SessionOp>,
+        op: &SessionOp,
         reply: &Reply,
         out: &mut Output,
     ) {
         if job.is_answered() || reply.verdict == Verdict::Cancelled {
             return job.end(Outcome::Unconfirmed, out);
         }
-        if let Some(handle) = reply.handle_for(self.me).filter(|_| op == Some(&SessionOp::Open)) {
+        if let Some(handle) = reply.handle_for(self.me).filter(|_| *op == SessionOp::Open) {
             self.jobs.push(Job::arrival(now, job.session.clone(), handle.epoch));
         }
-        let put = job.put();
-        let step = match (&mut put.append, op) {
-            (None, _) => put.putting.replied(now, reply),
-            (Some((appending, chunks)), op) => {
-                let is_append = matches!(op, Some(SessionOp::Append { .. }));
+        let (put, read) = (job.put(), Stage::Submit(SessionOp::Read { hold: true }));
+        job.stage = match (&mut put.append, op) {
+            (None, SessionOp::Open) => Stage::Extend,
+            (None, SessionOp::Read { .. }) => Stage::Seek(Seek::Rival(put.new[0].first_key), 0),
+            (None, _) if reply.verdict == Verdict::Applied => return job.end(Outcome::Done(Vec::new()), out),
+            (None, _) => read,
+            (Some(appending), op) => {
+                let is_append = matches!(op, SessionOp::Append { .. });
                 let step =
                     if is_append { appending.replied(now, reply, || false) } else { AppendStep::Again };
-                let again = appending.op(chunks.clone());
                 match step {
-                    AppendStep::Done(_) => put.putting.appended(true),
-                    AppendStep::Refused(_) => put.putting.appended(false),
-                    AppendStep::Again => return job.stage = Stage::Submit(again),
-                    AppendStep::Wait(_) => return job.stage = Stage::Pausing(again),
-                    AppendStep::Thaw(abort) => return job.stage = Stage::Submit(abort),
+                    AppendStep::Done(_) => return job.end(Outcome::Done(Vec::new()), out),
+                    AppendStep::Refused(_) => {
+                        out.reports.push(Report::Reached(Interleaving::PutIsOvertaken));
+                        put.append = None;
+                        read
+                    }
+                    AppendStep::Again => Stage::Submit(appending.op(put.new.clone())),
+                    AppendStep::Wait(_) => Stage::Pausing(appending.op(put.new.clone())),
+                    AppendStep::Thaw(abort) => Stage::Submit(abort),
                 }
             }
         };
-        job.follow_put(now, step, out);
+        job.has_pass = !matches!(job.stage, Stage::Seek(..));
     }
 
-    fn extend(&mut self, now: Time, job: &mut Job, epoch: Stamp, out: &mut Output) {
+    fn extend(&mut self, job: &mut Job) {
         let (copy, put) = (self.copies.get(&job.session), job.put());
-        let place = copy.and_then(|copy| {
-            Some((copy.handle(), put.putting.place(copy, epoch, |held| held.bytes.is_some())?))
-        });
-        let Some((handle, (at, kept))) = place else {
-            let step = put.putting.appended(false);
-            return job.follow_put(now, step, out);
+        let is_open = |copy: &&SessionCopy<_>| {
+            Predecessor::of(copy, u32::MAX, put.new[0].first_key) == Predecessor::Home
         };
-        let kept = kept.iter().map(|held| held.chunk).filter(|chunk| !put.new.contains(chunk));
-        let chunks = Vec::from_iter(put.new.iter().copied().chain(kept));
-        if chunks.len() > put.new.len() {
-            out.reports.push(Report::Reached(Interleaving::PutReplacesInTheMiddle));
-        }
-        let appending =
-            Appending::new(handle, at, chunks.iter().map(|chunk| chunk.blocks).sum(), at < handle.len);
-        let op = appending.op(chunks.clone());
-        put.append = Some((appending, chunks));
+        let blocks = put.new.iter().map(|chunk| chunk.blocks).sum();
+        put.append =
+            copy.filter(is_open).map(|it| Appending::new(it.handle(), it.handle().len, blocks, false));
+        let op = put.append.as_ref().map_or(SessionOp::Read { hold: true }, |it| it.op(put.new.clone()));
         (job.stage, job.has_pass) = (Stage::Submit(op), true);
     }
 
@@ -239,7 +221,7 @@ impl Sessions {
             for (index, Held { chunk, .. }) in copy.chunks().iter().enumerate() {
                 if index >= first && [Seek::Bytes, Seek::Rival(chunk.first_key)].contains(&seek) {
                     seeking.wanted.push(chunk.id);
-                    if job.pins.contains(&chunk.id) && seek == Seek::Bytes || self.offers(seek, chunk.id) {
+                    if job.pins.contains(&chunk.id) && seek == Seek::Bytes || self.holds(chunk.id) {
                         seeking.found.insert(chunk.id);
                     } else {
                         copy.sources(position + 1)
@@ -254,32 +236,24 @@ impl Sessions {
         }
         for (source, chunks) in questions {
             seeking.silent.insert(source);
-            out.effects.push(Effect::Send(source, Packet::Seek(seeking.number, seek, chunks)));
+            out.effects.push(Effect::Send(source, Packet::Seek(seeking.number, chunks)));
         }
         job.stage = Stage::Seeking(seeking);
     }
 
     fn sought(&mut self, now: Time, job: &mut Job, seeking: &Seeking, out: &mut Output) {
         let winner = seeking.wanted.iter().find(|chunk| seeking.found.contains(chunk));
-        match (&mut job.machine, seeking.seek, winner) {
+        match (&mut job.machine, winner) {
             (Machine::Move(moving), ..) => {
                 let will_do = |chunk| moving.handoff().is_none() || seeking.found.contains(&chunk);
                 let step = moving.copied(now, moving.accounted_for(&job.listed, will_do));
                 job.follow_move(step, out);
             }
-            (Machine::Put(put), Seek::Bytes, _) => {
-                job.stage = Stage::Seek(Seek::Rival(put.new[0].first_key), 0)
-            }
-            (Machine::Put(put), _, None) => {
-                let step = put.putting.unavailable();
-                job.follow_put(now, step, out);
-            }
-            (Machine::Put(put), _, Some(&winner)) => {
-                let came_back = put.is_recovering;
-                let seen = if came_back { Interleaving::LostChunkComesBack } else { Interleaving::PutLoses };
-                out.reports.push(Report::Reached(seen));
-                let is_restored = came_back && winner == put.new[0].id;
-                job.end(if is_restored { Outcome::Restored } else { Outcome::Lost(winner) }, out);
+            (Machine::Put(_), None) if now >= job.deadline => job.end(Outcome::Unavailable, out),
+            (Machine::Put(_), None) => job.create(self.me, out),
+            (Machine::Put(_), Some(&winner)) => {
+                out.reports.push(Report::Reached(Interleaving::PutLoses));
+                job.end(Outcome::Lost(winner), out);
             }
             (machine, ..) => {
                 if let Machine::Arrival(epoch) = machine {
@@ -308,48 +282,31 @@ impl Job {
         put
     }
 
-    fn follow_put(&mut self, now: Time, step: PutStep, out: &mut Output) {
-        let (is_late, put) = (now >= self.deadline, self.put());
+    /// Begins a chain: at first the one that is named after the first key.
+    fn create(&mut self, me: NodeId, out: &mut Output) {
+        let (namespace, put) = (self.session.namespace.clone(), self.put());
         let mut reach = |is_so: bool, what| out.reports.extend(is_so.then_some(Report::Reached(what)));
-        let had_waited = std::mem::replace(
-            &mut put.has_waited,
-            matches!(step, PutStep::Read(_, pause) if !pause.is_zero()),
-        );
-        (put.append, put.is_recovering) = (None, matches!(step, PutStep::Recover(..)));
-        let (head, stage): (Option<KeyId>, _) = match step {
-            PutStep::Stored(_) => return self.end(Outcome::Done(Vec::new()), out),
-            _ if is_late => return self.end(Outcome::Unavailable, out),
-            PutStep::Create(head) => {
-                reach(!put.before.is_empty(), Interleaving::ChainBranches);
-                (Some(head), Stage::Submit(SessionOp::Create([&put.before[..], &put.new].concat())))
+        reach(!put.before.is_empty(), Interleaving::ChainBranches);
+        reach(put.creations > 0, Interleaving::PutPassesLostChunk);
+        let head = match put.creations {
+            0 => put.new[0].first_key.within(&namespace),
+            tries => {
+                KeyId::of(&namespace, &[&put.new[0].id.0.0[..], &(me.key.0 ^ tries).to_le_bytes()].concat())
             }
-            PutStep::Open(head) => {
-                reach(had_waited, Interleaving::PutFencesRival);
-                (Some(head), Stage::Submit(SessionOp::Open))
-            }
-            PutStep::Link(op) => {
-                reach(matches!(op, LinkOp::Remove(_)), Interleaving::PutRemovesLink);
-                (None, Stage::Link(op))
-            }
-            PutStep::Append(head, epoch) => (Some(head), Stage::Extend(epoch)),
-            PutStep::Read(head, Duration::ZERO) => {
-                (Some(head), Stage::Submit(SessionOp::Read { hold: true }))
-            }
-            PutStep::Read(head, _) => (Some(head), Stage::Pausing(SessionOp::Read { hold: true })),
-            PutStep::Probe(head) => (Some(head), Stage::Seek(Seek::Rival(put.new[0].first_key), 0)),
-            PutStep::Recover(head, first) => (Some(head), Stage::Seek(Seek::Bytes, first)),
         };
-        if let Some(head) = head {
-            self.session = SessionId::chain(&self.session.namespace, head);
-        }
-        (self.stage, self.has_pass) = (stage, false);
+        put.creations += 1;
+        let (chunks, inherited) =
+            ([&put.before[..], &put.new].concat(), put.before.iter().map(|it| it.blocks).sum());
+        let op = SessionOp::CreateChain(Box::new(NewChain { chunks, inherited, ..NewChain::default() }));
+        (self.session, self.stage, self.has_pass) =
+            (SessionId::chain(&namespace, head), Stage::Submit(op), false);
     }
 }
 
 /// Whether a chunk of `chain` is here, apart from those that it inherited and that other copies have too.
 pub(super) fn holds_own(chain: &SessionId, copies: &Copies<ChunkId>) -> bool {
-    let (Some(copy), Some(head)) = (copies.get(chain), chain.as_chain()) else { return false };
-    let own = first_own(&chain.namespace, head, copy.chunks().iter().map(|held| &held.chunk));
+    let Some(copy) = copies.get(chain) else { return false };
+    let own = copy.prefix(copy.inherited()).count();
     let holders = |chunk| {
         copies.iter().filter(move |(_, copy)| copy.chunks().iter().any(|held| held.bytes == Some(chunk)))
     };
@@ -370,5 +327,5 @@ fn lineage(
         copy.chunks()[..end].iter().map(|held| held.chunk).filter(|chunk| chunk.first_key != first_key);
     let before = Vec::from_iter(before);
     let live = before.iter().map(|chunk| chunk.blocks).sum();
-    Some((Predecessor::of(&id.namespace, id.as_chain()?, copy, live, first_key), before))
+    id.as_chain().map(|_| (Predecessor::of(copy, live, first_key), before))
 }

@@ -7,7 +7,7 @@ use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Directory, Doubt};
 use tensorkeel_protocol::sessions::{AppendStep, Appending, MoveFailure, MoveStep, Moving};
-use tensorkeel_protocol::state::{LinkOp, Reply, RequestId, SessionOp, Verdict};
+use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, Verdict};
 
 use super::chains::{Put, Seek, Seeking};
 use super::engine::Write;
@@ -59,11 +59,8 @@ pub(super) enum Stage {
     Probe(NodeId),
     /// A rival that has not answered by the next tick counts as dead.
     Probing(NodeId),
-    /// A put commits this.
-    Link(LinkOp),
-    Linking(RequestId),
-    /// A put appends in this epoch, once it has the pass.
-    Extend(Stamp),
+    /// A put appends, once it has the pass.
+    Extend,
     /// Asks a chain's holders for its chunks from this index on, once.
     Seek(Seek, usize),
     Seeking(Seeking),
@@ -127,10 +124,6 @@ impl Job {
                 out.reports.push(Report::Withdrawn(request));
                 self.end(Outcome::Unavailable, out);
             }
-            Stage::Linking(request) if is_late => match directory.give_up(request) {
-                Doubt::Unconfirmed => self.answer(Outcome::Unconfirmed, out),
-                Doubt::Withdrawn => self.end(Outcome::Unavailable, out),
-            },
             Stage::Seeking(seeking) => self.stage = Stage::Seeking(seeking.tick(now, out)),
             Stage::Pausing(_) if is_late => self.end(Outcome::Refused(Verdict::Frozen), out),
             Stage::Fetching(_) | Stage::Probing(_) if is_late => self.end(Outcome::Missed, out),

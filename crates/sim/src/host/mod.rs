@@ -7,16 +7,13 @@ mod chains;
 mod engine;
 mod job;
 mod sessions;
-mod sweep;
 mod upkeep;
 
 use std::sync::Arc;
 
 pub(crate) use call::{Block, Ticket, blocks_of};
 pub use call::{Call, Outcome};
-use chains::Seek;
 use sessions::Sessions;
-use sweep::{Sweeper, Swept};
 use tensorkeel_core::{ChunkId, ChunkRef, Member, NodeId, NodeKey, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
@@ -29,7 +26,6 @@ pub(crate) struct Host {
     pub(crate) id: NodeId,
     pub(crate) directory: Directory,
     pub(crate) sessions: Sessions,
-    sweeper: Sweeper,
 }
 
 /// What can happen to a host.
@@ -52,7 +48,7 @@ pub(crate) enum Input {
     Evict(ChunkId),
     /// Open calls let go of their bytes, which only a flawed driver would allow.
     Unpin,
-    /// Ask about every copy and every link, as a node's sweeps do in time.
+    /// Ask about every copy, as a node's sweeps do in time.
     Audit,
     /// The process is about to end, and takes its checkpoints.
     Stop,
@@ -76,11 +72,8 @@ pub(crate) enum Packet {
     IsArriving(SessionId),
     Arriving(SessionId, bool),
     /// Which of these chunks of a chain have you? The number comes back with the answer.
-    Seek(u64, Seek, Vec<ChunkId>),
+    Seek(u64, Vec<ChunkId>),
     Found(u64, Vec<ChunkId>),
-    /// Have the chains of these links ended?
-    Peek(Vec<Swept>),
-    Dangling(Vec<Swept>),
 }
 
 /// What a host does to the world.
@@ -111,7 +104,7 @@ pub(crate) enum Report {
         lacking: Vec<ChunkId>,
     },
     /// A put of these chunks has begun.
-    Putting(Ticket, Vec<ChunkRef>),
+    Putting(Ticket, Vec<ChunkRef>, bool),
     /// A host that answered for these chunks of chains has evicted them, or has been silent when asked for them.
     Shaken(Vec<ChunkId>),
     /// An owner has made this many entries visible.
@@ -132,16 +125,11 @@ impl Host {
     /// A host that has up to `inquiries` questions of its own open about one session. A node has up to eight.
     pub(crate) fn new(settings: Settings, inquiries: usize) -> Self {
         let directory = Directory::new(Time::default(), settings);
-        Self {
-            id: settings.me,
-            directory,
-            sessions: Sessions::new(settings.me, inquiries),
-            sweeper: Sweeper::default(),
-        }
+        Self { id: settings.me, directory, sessions: Sessions::new(settings.me, inquiries) }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.sessions.is_idle() && self.sweeper.is_idle()
+        self.sessions.is_idle()
     }
 
     pub(crate) fn handle(&mut self, now: Time, input: Input) -> Output {
@@ -163,13 +151,11 @@ impl Host {
             Input::Packet(from, Packet::Arriving(session, is_arriving)) => {
                 sessions.probed(from, &session, is_arriving, &mut out)
             }
-            Input::Packet(from, Packet::Seek(number, seek, mut chunks)) => {
-                chunks.retain(|chunk| sessions.offers(seek, *chunk));
+            Input::Packet(from, Packet::Seek(number, mut chunks)) => {
+                chunks.retain(|chunk| sessions.holds(*chunk));
                 out.effects.push(Effect::Send(from, Packet::Found(number, chunks)));
             }
             Input::Packet(from, Packet::Found(number, chunks)) => sessions.found(from, number, &chunks),
-            Input::Packet(from, Packet::Peek(links)) => Sweeper::answer(from, links, directory, &mut out),
-            Input::Packet(_, Packet::Dangling(links)) => self.sweeper.remove(now, links, directory, &mut out),
             Input::Evict(chunk) => sessions.evict(chunk, &mut out),
             Input::Tick => {
                 directory.handle_timeout(now);
@@ -192,7 +178,6 @@ impl Host {
             Input::Audit => {
                 sessions.forget_empty_chains();
                 sessions.recheck(|_| true);
-                Sweeper::ask(self.id, directory, &mut out);
             }
         }
         self.carry_out_actions(now, &mut out);
@@ -216,7 +201,6 @@ impl Host {
                     );
                     out.effects.push(Effect::Swap(swaps));
                 }
-                Action::Answer(id, _) if self.sweeper.answered(id) => {}
                 Action::Answer(id, reply) => self.sessions.answered(now, id, reply, out),
                 Action::Notice(notice) => self.sessions.notified(&notice, out),
                 Action::Regrouped(_) => {}

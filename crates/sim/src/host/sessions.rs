@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 
 use tensorkeel_core::{ChunkId, NodeId, SessionId, Slot};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Appending, MoveStep, Moving, free_again};
 use tensorkeel_protocol::state::{
     Change, Command, Notice, Reply, RequestId, Seen, SessionOp, Verdict, prefix,
 };
-use tensorkeel_protocol::{Safeguard, Time};
 
 use super::chains::Seek;
 use super::engine::{Engine, local_chunks};
@@ -87,9 +87,9 @@ impl Sessions {
             let outcome = self.engine.resolve(&id, self.copies.get(&id), out);
             out.reports.push(Report::Finished(ticket, outcome));
         } else if let Call::Put(chunks, after) = &call {
-            out.reports.push(Report::Putting(ticket, chunks.clone()));
+            out.reports.push(Report::Putting(ticket, chunks.clone(), after.is_some()));
             let mut job = Job::new(now, ticket, id, call.clone());
-            self.begin_put(now, &mut job, chunks, *after, out);
+            self.begin_put(&mut job, chunks, *after, out);
             self.jobs.push(job);
         } else {
             self.jobs.push(Job::new(now, ticket, id, call));
@@ -169,9 +169,7 @@ impl Sessions {
                     out.effects.push(Effect::Send(rival, Packet::IsArriving(job.session.clone())));
                     job.stage = Stage::Probing(rival);
                 }
-                Stage::Link(_) | Stage::Extend(_) | Stage::Seek(..) | Stage::Seeking(_) => {
-                    self.advance_chain(now, &mut job, directory, out)
-                }
+                Stage::Extend | Stage::Seek(..) | Stage::Seeking(_) => self.advance_chain(now, &mut job, out),
                 Stage::Over if job.session.as_chain().is_some() => {
                     self.upkeep.settle_chain(&job.session, &self.copies);
                     continue;
@@ -181,7 +179,7 @@ impl Sessions {
                     self.upkeep.settle_if_whole(&job.session, &self.copies);
                     continue;
                 }
-                Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) | Stage::Linking(_) => {
+                Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) => {
                     unreachable!("it waits")
                 }
             }
@@ -191,11 +189,6 @@ impl Sessions {
     }
 
     pub(super) fn answered(&mut self, now: Time, request: RequestId, reply: Reply, out: &mut Output) {
-        if let Some(place) = self.jobs.iter().position(|job| job.stage == Stage::Linking(request)) {
-            let mut job = self.jobs.remove(place);
-            self.put_replied(now, &mut job, None, &reply, out);
-            return self.jobs.insert(place, job);
-        }
         out.reports.push(Report::Answered(request, reply.clone()));
         let asks = |job: &Job| matches!(job.stage, Stage::Asking(open, _) if open == request);
         let Some(place) = self.jobs.iter().position(asks) else {
@@ -235,7 +228,7 @@ impl Sessions {
                 job.has_pass = false;
                 job.follow_move(step, out);
             }
-            Machine::Put(_) => self.put_replied(now, &mut job, Some(&op), &reply, out),
+            Machine::Put(_) => self.put_replied(now, &mut job, &op, &reply, out),
             Machine::None | Machine::Arrival(_) => self.follow_reply(&mut job, &op, &reply, out),
         }
         self.jobs.insert(place, job);
@@ -249,13 +242,12 @@ impl Sessions {
         let is_ahead = |other: &Job| other.session == job.session && other.has_pass;
         let has_lock = || job.has_pass || !self.jobs.iter().any(is_ahead);
         match &job.stage {
-            Stage::New | Stage::Submit(_) | Stage::Extend(_) => has_lock(),
-            Stage::Seek(Seek::Rival(_), _) if Safeguard::ProbeAfterAppends.is_on() => has_lock(),
+            Stage::New | Stage::Submit(_) | Stage::Extend => has_lock(),
             // Only a move makes do with less. The others ask again until their deadline.
             Stage::Fetching(silent) => job.lacking().next().is_none() || (silent.is_empty() && job.is_move()),
             Stage::Seeking(seeking) => seeking.has_ended(),
-            Stage::Fetch | Stage::Probe(_) | Stage::Link(_) | Stage::Seek(..) | Stage::Over => true,
-            Stage::Linking(_) | Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) => false,
+            Stage::Fetch | Stage::Probe(_) | Stage::Seek(..) | Stage::Over => true,
+            Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) => false,
         }
     }
 

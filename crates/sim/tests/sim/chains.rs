@@ -23,7 +23,7 @@ fn end(mut sim: Sim) {
 }
 
 #[test]
-fn many_puts_that_replace_lost_chunks_of_one_chain_all_end() {
+fn of_many_puts_of_the_lost_chunks_of_one_chain_one_wins_each_key() {
     let (mut sim, chunks) = conversation(4);
     chunks[1..].iter().for_each(|chunk| sim.evict(0, chunk.id));
 
@@ -34,18 +34,16 @@ fn many_puts_that_replace_lost_chunks_of_one_chain_all_end() {
     sim.run_for(LONG);
 
     sim.require_service().unwrap();
-    assert!(
-        sim.coverage().of(Interleaving::PutLoses) + sim.coverage().of(Interleaving::LostChunkComesBack) == 27
-    );
+    assert_eq!(sim.coverage().of(Interleaving::PutLoses), 27);
     end(sim);
 }
 
 #[test]
-fn a_stalled_claimant_is_fenced_and_loses_its_key() {
+fn a_stalled_put_holds_up_no_rival_and_takes_nothing_from_it() {
     let mut sim = Sim::with_nodes(5, 0);
     // An owner's own request is not sent, so no trap could hold it up.
     let [writer, other] = [3, 4].map(|seat| (sim.group_of(&Sim::chain(key(0)))[0] + seat) % 5);
-    let [first, stalled, rival] = [0, 1, 1].map(|number| sim.new_block(key(number)));
+    let [first, stalled, rival, late] = [0, 1, 1, 1].map(|number| sim.new_block(key(number)));
     assert_eq!(sim.put(writer, first, None), STORED);
     sim.set_trap(Trap { step: Step::Extend, victim: Victim::Actor, blow: Blow::Pause(Clock::Frozen) });
     sim.begin(writer, &Sim::chain(key(1)), Call::Put(vec![stalled], Some(key(0))));
@@ -54,19 +52,19 @@ fn a_stalled_claimant_is_fenced_and_loses_its_key() {
     assert_eq!(sim.put(other, rival, None), STORED);
     sim.run_for(LONG);
 
-    assert_eq!(sim.coverage().of(Interleaving::PutFencesRival), 1);
-    assert_eq!(sim.put(writer, stalled, Some(key(0))), Outcome::Lost(rival.id));
+    assert_eq!(sim.put(writer, late, None), Outcome::Lost(rival.id));
     end(sim);
 }
 
 #[test]
-fn a_chunk_that_is_replaced_takes_no_later_one_with_it() {
+fn a_lost_chunk_that_is_put_again_takes_no_later_one_with_it() {
     let (mut sim, chunks) = conversation(3);
     sim.evict(0, chunks[1].id);
     let [second, third] = [1, 2].map(|number| sim.new_block(key(number)));
 
-    assert_eq!(sim.put(1, second, None), STORED);
+    assert_eq!(sim.put(0, second, Some(key(0))), STORED);
 
-    assert_eq!(sim.put(2, third, None), Outcome::Lost(chunks[2].id));
+    sim.call(2, &Sim::chain(key(0)), Call::Gather);
+    assert_eq!(sim.put(2, third, Some(key(0))), Outcome::Lost(chunks[2].id));
     end(sim);
 }

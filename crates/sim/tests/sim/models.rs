@@ -9,7 +9,7 @@ fn broken_promise(model: &str) -> Option<Promise> {
 
 #[test]
 fn no_state_of_the_small_models_breaks_a_promise() {
-    let of_puts = ["link-or-chain", "racing-puts", "replacement"];
+    let of_puts = ["append-or-chain", "racing-chains", "racing-puts", "lost-chunk"];
     for name in ["takeover", "stop", "split", "move", "there-and-back", "rivals", "takeover-move-free"]
         .into_iter()
         .chain(of_puts)
@@ -29,8 +29,6 @@ fn the_search_finds_what_a_missing_safeguard_allows() {
         (Safeguard::CommitBeforeReply, "takeover", Promise::Fenced),
         (Safeguard::SealBeforeCheckpoint, "stop", Promise::Fenced),
         (Safeguard::FreezeHoldsAppends, "move", Promise::Linearizable),
-        (Safeguard::LinkExcludesChain, "link-or-chain", Promise::FirstWins),
-        (Safeguard::RecoverBeforeReplace, "replacement", Promise::FirstWins),
         (Safeguard::NoticesCarryStamps, "there-and-back", Promise::Kept),
     ] {
         assert_eq!(safeguard.turned_off(|| broken_promise(model)), Some(promise), "{safeguard:?}");

@@ -1,12 +1,10 @@
 //! Each safeguard is turned off in turn, and the checker of the promise that rests on it must notice.
 
 use std::process::Command;
-use std::time::Duration;
 
 use tensorkeel_protocol::Safeguard;
 use tensorkeel_sim::{
-    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Sim, Summary, is_by_key, key, run_seed,
-    run_seed_with,
+    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, is_by_key, run_seed, run_seed_with,
 };
 
 use crate::story::{LONG, Story};
@@ -72,66 +70,7 @@ without! {
 
 without! {
     where is_by_key:
-    appending_a_put_without_its_link: LinkBeforeAppend breaks Reachable,
-    creating_a_chain_beside_a_link: LinkExcludesChain breaks FirstWins,
-    unlinking_a_rival_that_may_still_append: FenceBeforeUnlink breaks Reachable,
-    removing_any_link: RemovalsNameLinks breaks Reachable,
-    replacing_a_chunk_that_was_lost_a_moment_ago: RecoverBeforeReplace breaks FirstWins,
-    cutting_a_chain_at_a_lost_chunk: KeepWhatFollows breaks Reachable,
-}
-
-/// Random seeds seldom get there. A rival finds the key unlisted between two appends, removes its link, and dies.
-#[test]
-fn replacing_a_chunk_under_its_old_link() {
-    let race = |seed: u64| {
-        let mut sim = Sim::with_nodes(5, seed);
-        let chunks = [0, 1, 2].map(|number| sim.new_block(key(number)));
-        for (number, chunk) in chunks.iter().enumerate() {
-            sim.put(0, *chunk, number.checked_sub(1).map(key));
-        }
-        sim.call(0, &Sim::chain(key(0)), Call::Open);
-        chunks[1..].iter().for_each(|chunk| sim.evict(0, chunk.id));
-        let [first, second, rival] = [1, 2, 2].map(|number| sim.new_block(key(number)));
-        for chunk in [first, second] {
-            sim.begin(0, &Sim::chain(chunk.first_key), Call::Put(vec![chunk], Some(key(0))));
-        }
-        sim.run_for(Duration::from_micros(100));
-        sim.begin(1, &Sim::chain(key(2)), Call::Put(vec![rival], None));
-        sim.run_for(Duration::from_micros(25 * seed));
-        sim.crash(1, Crash::Kill);
-        sim.run_for(Duration::from_secs(2));
-        sim.wind_up(&[]).err().map(|violation| violation.promise)
-    };
-    let broken = || Vec::from_iter((0..60).filter_map(race));
-    assert_eq!(broken(), []);
-    assert!(Safeguard::ClaimsRenewLinks.turned_off(broken).contains(&Promise::Reachable));
-}
-
-/// About one random seed in 100,000 gets there, so this races the two puts on purpose.
-#[test]
-fn bringing_back_a_chunk_that_an_append_is_dropping() {
-    let race = |seed: u64| {
-        let mut sim = Sim::with_nodes(5, seed);
-        let chunks = [0, 1, 2].map(|number| sim.new_block(key(number)));
-        for (number, chunk) in chunks.iter().enumerate() {
-            sim.put(0, *chunk, number.checked_sub(1).map(key));
-        }
-        chunks[1..].iter().for_each(|chunk| sim.evict(0, chunk.id));
-        let [replacement, rival] = [1, 2].map(|number| sim.new_block(key(number)));
-        sim.begin(0, &Sim::chain(key(1)), Call::Put(vec![replacement], Some(key(0))));
-        sim.run_for(Duration::from_micros(10 * seed));
-        sim.put(0, chunks[2], Some(key(0)));
-        sim.run_for(LONG);
-        sim.put(1, rival, None);
-        sim.wind_up(&[]).err().map(|violation| violation.promise)
-    };
-    assert_eq!((0..200).find_map(race), None);
-    assert_eq!(Safeguard::ProbeAfterAppends.turned_off(|| (0..200).find_map(race)), Some(Promise::FirstWins));
-}
-
-#[test]
-fn bringing_back_a_chunk_whose_link_was_lost_wins_nothing() {
-    assert!(run_seed(33_027_901, false).failures.is_empty());
+    releasing_a_chain_s_former_home_at_the_open: KeepUntilSettled breaks Reachable,
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tensorkeel_core::{KeyId, NodeKey};
 use tensorkeel_simcluster::{LinkFault, Shape, Sim, blocks, key, story, story_with_seeds};
 use tokio::time::Instant;
 
-/// The hosts that own the session's shard and its chain's. No shard changes hands while etcd is paused.
+/// The hosts that own the session's shard and that of the first key, in which a stray lies. No shard changes hands while etcd is paused.
 const OF_SESSION: usize = 1;
 const OF_CHAIN: usize = 2;
 
@@ -84,7 +84,7 @@ async fn until_gone(sim: &Sim, name: &str) -> Result<()> {
 }
 
 /// Host 0 has a copy of the blocks. Host 4 has put them, or put them again, without the session's shard and has then died.
-async fn put_without_a_link(sim: &Sim, name: &str, numbers: &Range<u64>) -> Result<()> {
+async fn put_astray(sim: &Sim, name: &str, numbers: &Range<u64>) -> Result<()> {
     sim.etcd().pause();
     sim.isolate(OF_SESSION);
     put_for(&sim.cache(4), name, numbers).await?;
@@ -177,7 +177,7 @@ fn a_free_that_is_held_up_takes_what_was_put_again_by_a_host_that_could_not_say_
         let freer = sim.cache(0);
         freer.open(&name).await?;
         put_for(&freer, &name, &numbers).await?;
-        put_without_a_link(&sim, &name, &numbers).await?;
+        put_astray(&sim, &name, &numbers).await?;
         sim.heal();
         sim.eventually(async || Ok(freer.home(&name).await?)).await?;
         sim.pause(OF_CHAIN);
@@ -196,11 +196,11 @@ fn a_free_that_is_held_up_takes_what_was_put_again_by_a_host_that_could_not_say_
 }
 
 #[test]
-fn blocks_whose_host_died_before_it_could_link_them_are_bound_to_their_session_and_freed_with_it() {
+fn strays_whose_host_has_died_are_their_session_s_and_end_with_it() {
     story(async || {
         let (sim, name, numbers) = begin().await?;
         sim.cache(0).open(&name).await?;
-        put_without_a_link(&sim, &name, &numbers).await?;
+        put_astray(&sim, &name, &numbers).await?;
         sim.heal();
         sim.etcd().resume();
         sim.rest(20).await;
@@ -214,11 +214,11 @@ fn blocks_whose_host_died_before_it_could_link_them_are_bound_to_their_session_a
     });
 }
 
-async fn free_without_a_link(is_asked: bool) -> Result<()> {
+async fn free_astray(is_asked: bool) -> Result<()> {
     let (sim, name, numbers) = begin_with_separate_groups().await?;
     // So it knows which session it puts for.
     sim.cache(4).open(&name).await?;
-    put_without_a_link(&sim, &name, &numbers).await?;
+    put_astray(&sim, &name, &numbers).await?;
     sim.heal();
 
     sim.eventually(async || Ok(sim.cache(3).free(&name).await?)).await?;
@@ -236,16 +236,16 @@ async fn free_without_a_link(is_asked: bool) -> Result<()> {
 }
 
 #[test]
-fn blocks_without_a_link_that_are_bound_are_not_served_after_the_free_and_go_by_themselves() {
-    story_with_seeds(10, async || free_without_a_link(true).await);
-    story(async || free_without_a_link(false).await);
+fn strays_are_not_served_after_the_free_and_go_by_themselves() {
+    story_with_seeds(10, async || free_astray(true).await);
+    story(async || free_astray(false).await);
 }
 
 /// The chain's shard is down meanwhile, for `outage_s` seconds.
-async fn free_and_reuse_before_they_are_bound(is_asked: bool, outage_s: u64) -> Result<()> {
+async fn free_and_reuse_before_they_are_asked_about(is_asked: bool, outage_s: u64) -> Result<()> {
     let (sim, name, numbers) = begin_with_separate_groups().await?;
     sim.cache(OF_SESSION).open(&name).await?;
-    put_without_a_link(&sim, &name, &numbers).await?;
+    put_astray(&sim, &name, &numbers).await?;
     sim.pause(OF_CHAIN);
     sim.heal();
 
@@ -271,14 +271,14 @@ async fn free_and_reuse_before_they_are_bound(is_asked: bool, outage_s: u64) -> 
 }
 
 #[test]
-fn the_next_session_of_a_name_does_not_adopt_the_unbound_blocks_of_one_that_was_freed() {
-    story(async || free_and_reuse_before_they_are_bound(true, 300).await);
-    story(async || free_and_reuse_before_they_are_bound(false, 5).await);
+fn the_next_session_of_a_name_does_not_adopt_the_strays_of_one_that_was_freed() {
+    story(async || free_and_reuse_before_they_are_asked_about(true, 300).await);
+    story(async || free_and_reuse_before_they_are_asked_about(false, 5).await);
 }
 
 #[test]
-fn unbound_blocks_are_not_adopted_after_the_free_has_been_forgotten() {
-    story(async || free_and_reuse_before_they_are_bound(false, 1250).await);
+fn strays_are_not_adopted_after_the_free_has_been_forgotten() {
+    story(async || free_and_reuse_before_they_are_asked_about(false, 1250).await);
 }
 
 async fn open_after_the_free(is_first_turn: bool) -> Result<()> {
@@ -360,18 +360,19 @@ fn a_free_and_a_hit_ask_only_the_shards_concerned() {
         let hit = sim.work_during(async { drop(sim.cache(0).resolve(&keys(&(0..20))).await) }).await;
         let free = sim.work_during(async { sim.cache(0).free("other").await.unwrap() }).await;
 
-        assert_eq!((hit.commits, free.commits), (1, 2));
+        assert_eq!((hit.commits, free.commits), (1, 1));
         assert!(!free.sent.contains_key("Farewells"), "{free:?}");
         Ok(())
     });
 }
 
 #[test]
-fn blocks_whose_session_is_lost_with_its_shard_are_its_next_turn_s_and_go_with_that() {
+fn blocks_whose_session_is_lost_with_its_shard_are_recovered_and_go_with_the_next_of_its_name() {
     story(async || {
         let (sim, name, numbers) = begin().await?;
         sim.cache(0).open(&name).await?;
         put_for(&sim.cache(0), &name, &numbers).await?;
+        sim.rest(1).await;
         // The owner and its first backup.
         [OF_SESSION, 3].into_iter().for_each(|host| sim.restart(host));
         sim.ready().await?;
@@ -380,7 +381,7 @@ fn blocks_whose_session_is_lost_with_its_shard_are_its_next_turn_s_and_go_with_t
         sim.rest(10).await;
         sim.cache(0).open(&name).await?;
         sim.rest(70).await;
-        assert_eq!(found(&sim, 0, &numbers).await?, (2, false));
+        assert_eq!(found(&sim, 0, &numbers).await?, (2, true));
 
         sim.cache(4).free(&name).await?;
         assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
@@ -407,6 +408,28 @@ fn a_turn_takes_no_stale_blocks_into_its_session() {
 
         assert!(!turn.fell_back());
         assert_eq!([view, streamed].map(|it| (it.len(), it.missed(), it.stale())), [(0, 2, false); 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_to_a_silent_shard_is_for_the_session_that_has_the_name_now() {
+    story(async || {
+        let (sim, name, numbers) = begin().await?;
+        sim.cache(4).open(&name).await?;
+        sim.cache(0).free(&name).await?;
+        sim.cache(0).open(&name).await?;
+        sim.etcd().pause();
+        sim.pause(OF_SESSION);
+
+        put_for(&sim.cache(4), &name, &numbers).await?;
+
+        sim.resume(OF_SESSION);
+        sim.etcd().resume();
+        sim.rest(60).await;
+        assert_eq!(found(&sim, 0, &numbers).await?, (2, false));
+        sim.cache(0).free(&name).await?;
+        assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
         Ok(())
     });
 }

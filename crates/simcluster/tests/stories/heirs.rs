@@ -1,17 +1,16 @@
-//! A chain that has branched from another does not keep a version of its keys that has been replaced.
+//! What a chain has inherited from another keeps its version, beside any that was put while it could not be had.
 
 use std::ops::Range;
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use tensorkeel_client::Key;
 use tensorkeel_core::Version;
-use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story, story_with_seeds};
+use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
 
 #[test]
-fn no_host_is_given_a_replaced_version_through_a_branch_whose_holder_was_away() {
+fn a_caller_gets_the_version_that_it_names_although_a_branch_whose_holder_was_away_has_another() {
     story(async || {
-        let sim = Sim::start(Shape::with_drives(6).arg("--spare-copies=never")).await;
+        let sim = Sim::start(Shape::with_drives(6).small_chunks().arg("--spare-copies=never")).await;
         let prompts = || (0..8).map(|prompt| 1000 * prompt);
         let keys = |first: u64| -> Vec<Key> {
             (first..first + 70).chain(first + 200..first + 240).map(key).collect()
@@ -36,9 +35,11 @@ fn no_host_is_given_a_replaced_version_through_a_branch_whose_holder_was_away() 
         sim.ready().await?;
         sim.rest(60).await;
 
-        for (first, versions) in prompts().zip(new) {
-            let view = sim.cache(3).resolve(&keys(first)).await?;
-            assert_eq!(Vec::from_iter(view.iter().take(70).map(|it| it.version())), versions);
+        for (host, all) in [(3, &new), (3, &old), (4, &old), (4, &new)] {
+            for (first, versions) in prompts().zip(all) {
+                let view = sim.cache(host).resolve_exact(&keys(first)[..70], versions).await?;
+                assert_eq!(Vec::from_iter(view.iter().map(|it| it.version())), *versions);
+            }
         }
         Ok(())
     });
@@ -81,23 +82,6 @@ async fn assert_no_other_version(sim: &Sim, number: u64, version: Version) -> Re
         assert!(view.iter().take(1).all(|it| it.version() == version), "prompt {number} on host {host}");
     }
     Ok(())
-}
-
-#[test]
-fn a_host_with_many_branches_soon_gives_up_what_was_replaced_while_it_was_paused() {
-    story_with_seeds(1, async || {
-        let sim = scatter_branches(3000).await?;
-        sim.pause(1);
-        sim.rest(5).await;
-        let versions = try_join_all((0..200).map(|number| put_prompt(&sim, number, 32))).await?;
-        sim.resume(1);
-        sim.rest(8).await;
-
-        for (number, version) in (0..).zip(versions) {
-            assert_no_other_version(&sim, number, version).await?;
-        }
-        Ok(())
-    });
 }
 
 #[test]

@@ -223,7 +223,7 @@ fn a_search_that_goes_beyond_a_prompt_does_not_ask_every_host_that_has_written_i
 }
 
 #[test]
-fn nobody_is_asked_about_the_links_of_living_chains() {
+fn nobody_is_asked_about_living_chains() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(5)).await;
         for turn in 1..30 {

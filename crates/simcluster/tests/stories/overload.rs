@@ -82,22 +82,24 @@ fn a_key_behind_a_very_slow_link_is_never_absent() {
 }
 
 #[test]
-fn a_key_whose_shard_is_silent_is_unknown_and_not_absent() {
+fn a_key_whose_shard_is_silent_is_absent_and_can_be_put() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(5).arg("--lease=60s")).await;
         let (silent, absent) = (number_owned_by(&sim, 2, 0).await?, number_owned_by(&sim, 1, 0).await?);
         sim.pause(2);
 
-        for (number, is_unknown) in [(silent, true), (absent, false)] {
+        for number in [silent, absent] {
             let found = sim.cache(0).resolve(&[key(number)]).await?;
-            assert_eq!((found.missed(), found.shed()), (1, is_unknown));
+            assert_eq!((found.missed(), found.shed()), (1, false));
+            sim.cache(0).put(blocks(number..number + 1)).await?;
+            assert_eq!(sim.cache(0).resolve(&[key(number)]).await?.len(), 1);
         }
         Ok(())
     });
 }
 
 #[test]
-fn a_losing_put_stores_nothing_while_the_winners_shard_is_silent() {
+fn a_put_stores_its_own_version_while_the_winner_s_shard_is_silent_and_takes_nothing_from_that() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(6).arg("--chunk-size=8KiB").arg("--lease=60s")).await;
         let first = number_owned_by(&sim, 2, 0).await?;
@@ -110,14 +112,15 @@ fn a_losing_put_stores_nothing_while_the_winners_shard_is_silent() {
         sim.cache(1).put_after(Some(key(first + 3)), blocks(900..901)).await?;
 
         sim.pause(2);
-        let outcome = sim.cache(1).put(sized(128)).await;
+        let second = sim.cache(1).put(sized(128)).await?;
         sim.resume(2);
 
-        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+        assert!(second[..64] == winners[..64] && second[64..] != winners[64..]);
         sim.rest(6).await;
-        assert_eq!(sim.cache(1).put(sized(128)).await?, winners);
-        let served = sim.cache(1).resolve(&keys(first..first + 80)).await?;
-        assert_eq!(Vec::from_iter(served.iter().map(|block| block.version())), winners);
+        for versions in [second, winners] {
+            let served = sim.cache(3).resolve_exact(&keys(first..first + 80), &versions).await?;
+            assert_eq!(Vec::from_iter(served.iter().map(|block| block.version())), versions);
+        }
         Ok(())
     });
 }

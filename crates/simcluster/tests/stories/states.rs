@@ -241,3 +241,55 @@ fn a_host_whose_drives_hang_still_puts_milestones() {
         Ok(())
     });
 }
+
+#[test]
+fn a_milestone_that_two_sessions_share_stays_until_both_are_freed() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let new = [blocks(0..20), blocks(STATE + 20..STATE + 21)].concat();
+        for (host, name) in ["first", "agent"].into_iter().enumerate() {
+            sim.cache(host).turn(name).await?.with_state(1).append(0, new.clone()).await?;
+            sim.rest(3).await;
+        }
+        turn(&sim, 1, 20, 21).await?;
+
+        for (name, left) in [("first", 1), ("agent", 0)] {
+            sim.cache(0).free(name).await?;
+            sim.rest(10).await;
+            assert_eq!(sim.cache(2).resolve(&[key(STATE + 20)]).await?.len(), left);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rewind_removes_a_milestone_also_after_its_shard_was_lost() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(6)).await;
+        let (map, id) = (sim.client(0).map().await?, sim.cache(0).open("agent").await?);
+        let slot = tensorkeel_core::SessionId {
+            name: id.name().clone(),
+            namespace: sim.cache(0).namespace().clone(),
+        }
+        .slot();
+        let group = Vec::from_iter(map.shards.iter().find(|it| it.covers(slot)).unwrap().members().take(2));
+        let is_lost = |host: &usize| {
+            map.members.iter().any(|it| group.contains(&it.id) && it.name.as_str() == sim.name(*host))
+        };
+        let (lost, others): (Vec<_>, Vec<_>) = (0..6).partition(is_lost);
+        turn(&sim, others[0], 0, 20).await?;
+        turn(&sim, others[0], 20, 21).await?;
+        lost.into_iter().for_each(|host| sim.restart(host));
+        sim.ready().await?;
+        sim.rest(5).await;
+        let cache = sim.cache(others[0]);
+        assert_eq!(cache.resolve(&[key(STATE + 20)]).await?.len(), 1);
+
+        let turn = cache.turn("agent").await?;
+        assert_eq!(turn.resolve(&Vec::from_iter((0..20).map(key))[..]).await?.len(), 20);
+        turn.append(2, blocks(500..501)).await?;
+
+        assert_eq!(cache.resolve(&[key(STATE + 20)]).await?.len(), 0);
+        Ok(())
+    });
+}

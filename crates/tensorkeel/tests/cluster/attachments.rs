@@ -51,7 +51,7 @@ async fn a_free_leaves_what_another_put_has_too() -> Result<()> {
 
     third.free("agent").await?;
 
-    for (first, left) in [(0, 2), (10, 2), (20, 2), (30, 2), (40, 2), (50, 0)] {
+    for (first, left) in [(0, 2), (10, 0), (11, 1), (20, 2), (30, 2), (40, 2), (50, 0)] {
         assert_eq!(found(third, first..first + 2).await?, left, "from {first}");
     }
     Ok(())

@@ -192,37 +192,33 @@ async fn a_turn_that_fell_back_finds_its_blocks_however_many_holders_have_nothin
 }
 
 #[tokio::test]
-async fn a_key_whose_shard_is_down_gets_no_second_version() -> Result<()> {
+async fn a_turn_stores_its_blocks_although_the_shards_of_its_session_and_of_their_first_key_are_down()
+-> Result<()> {
     let story = Story::begin().await?;
     let new = story.numbers_after(&[3], true)?;
-    let first = story.cluster.caches[story.others[1]].put(blocks(new.start..new.start + 1, 64)).await?;
+    story.cluster.caches[story.others[1]].put(blocks(new.start..new.start + 1, 64)).await?;
     story.kill_victims().await?;
     let cache = &story.cluster.caches[story.others[0]];
     let turn = cache.turn(&story.name).await?;
 
-    // The second attempt learns of the outage at once.
-    for attempts in 1..=2 {
-        let versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await?;
-        assert_eq!((versions, turn.unsaved()), (vec![], attempts * new.clone().count() as u32));
-    }
+    let versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await?;
 
-    let found = cache.resolve(&keys(&[new.start])).await?;
-    assert!(found.iter().all(|block| block.version() == first[0]));
+    assert_eq!((versions.len(), turn.unsaved()), (2, 0));
+    let found = cache.resolve_exact(&keys(&Vec::from_iter(new)), &versions).await?;
+    assert_eq!((found.len(), found.stale()), (2, true));
     Ok(())
 }
 
 #[tokio::test]
-async fn a_put_whose_first_keys_shard_is_down_is_unsaved_and_names_no_versions() -> Result<()> {
+async fn a_turn_that_finds_no_shard_that_answers_is_unsaved_and_names_no_versions() -> Result<()> {
     let story = Story::begin().await?;
-    let new = story.numbers_after(&[3], true)?;
-    story.kill_victims().await?;
+    story.cluster.isolate(story.others[0]).await?;
     let turn = story.cluster.caches[story.others[0]].turn(&story.name).await?;
-    let others = blocks(new.clone(), 2 * BLOCK_BYTES).into_iter().rev().collect();
-    story.cluster.caches[story.others[1]].put(others).await?;
 
-    let versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await?;
-
-    assert_eq!((versions, turn.unsaved()), (vec![], new.count() as u32));
+    for attempts in 1..=2 {
+        let versions = turn.append(4, blocks(4..6, BLOCK_BYTES)).await?;
+        assert_eq!((versions, turn.unsaved()), (vec![], attempts * 2));
+    }
     Ok(())
 }
 

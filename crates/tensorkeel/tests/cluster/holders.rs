@@ -1,4 +1,4 @@
-//! Nothing is freed, replaced or let go of on the word of too few of its holders.
+//! Nothing is freed or let go of on the word of too few of its holders.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,10 +11,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 use crate::sharing::{each_is_found_alone, keys, signed, total};
+use crate::versions::is_served_when_named;
 
 const MIB: usize = 1 << 20;
-/// For how long a put asks a holder.
-const PATIENCE: Duration = Duration::from_millis(500);
 /// Time for a wrong decision to be taken. A test that waits in vain passes.
 const GRACE: Duration = Duration::from_millis(1500);
 
@@ -58,7 +57,7 @@ async fn a_chain_stays_while_a_reader_has_it_whether_or_not_that_answers() -> Re
 }
 
 #[tokio::test]
-async fn a_put_asks_a_holder_again_that_was_silent_before_it_began() -> Result<()> {
+async fn a_put_takes_nothing_from_a_holder_that_is_silent() -> Result<()> {
     let cluster = small(4).await?;
     let first = cluster.caches[0].put(blocks(0..4, 4096)).await?;
     cluster.caches[0].put_after(keys(3..4).pop(), blocks(4..20, 4096)).await?;
@@ -66,33 +65,26 @@ async fn a_put_asks_a_holder_again_that_was_silent_before_it_began() -> Result<(
     shards_leave(&cluster, 0).await?;
     assert!(cluster.caches[1].resolve(&keys(0..4)).await?.is_empty());
 
-    let began = Instant::now();
-    let put = async { cluster.caches[1].put(signed(0..4, 1)).await.map(|told| (told, began.elapsed())) };
-    let resume = async {
-        sleep(PATIENCE / 5).await;
-        cluster.resume(0).await
-    };
-    let (put, resumed) = tokio::join!(put, resume);
-    let ((told, took), ()) = (put?, resumed?);
+    let second = cluster.caches[1].put(signed(0..4, 1)).await?;
+    cluster.resume(0).await?;
 
-    if told != first {
-        assert!(took >= PATIENCE, "the first version was replaced after {took:?}");
-        return Ok(());
-    }
+    assert_ne!(second, first);
+    is_served_when_named(&cluster.caches[2], 0..4, &first).await?;
+    is_served_when_named(&cluster.caches[2], 0..4, &second).await?;
     eventually("all is found", async || Ok(cluster.caches[2].resolve(&keys(0..20)).await?.len() == 20)).await
 }
 
 #[tokio::test]
-async fn a_put_asks_a_holder_that_refuses_connections_for_half_a_second() -> Result<()> {
+async fn the_version_that_is_put_after_a_holder_s_death_wins_from_then_on() -> Result<()> {
     let cluster = small(4).await?;
     let first = cluster.caches[0].put(blocks(0..4, 4096)).await?;
     cluster.kill(0).await?;
     shards_leave(&cluster, 0).await?;
 
-    let began = Instant::now();
-    assert_ne!(cluster.caches[1].put(signed(0..4, 1)).await?, first);
+    let second = cluster.caches[1].put(signed(0..4, 1)).await?;
 
-    assert!(began.elapsed() >= PATIENCE);
+    assert_ne!(second, first);
+    assert_eq!(cluster.caches[2].put(signed(0..4, 2)).await?, second);
     Ok(())
 }
 
@@ -125,7 +117,7 @@ async fn a_drain_that_stalls_hands_no_chain_over_without_its_blocks() -> Result<
         let has_ended = async || anyhow::Ok(cluster.status(0).await?.home_chains == 0);
         eventually("it is on its way", async || Ok(has_begun().await? || has_ended().await?)).await?;
         cluster.pause(0)?;
-        sleep(2 * PATIENCE).await;
+        sleep(Duration::from_secs(1)).await;
         anyhow::Ok(cluster.resume(0).await?)
     };
     tokio::try_join!(cluster.command(1, &["drain", "host-0"]), stall)?;

@@ -171,9 +171,9 @@ async fn rivals_on_one_host_cost_the_directory_no_more_than_one_put() -> Result<
         assert!(answers.iter().all(|versions| *versions == answers[0]));
     }
 
-    // Each winner needs a link and an append.
+    // Each winner needs an append.
     let requests = total(&cluster, |status| status.directory_requests).await? - before;
-    assert!(requests <= 2 * 5 * 2, "{requests} requests");
+    assert!(requests <= 2 * 5, "{requests} requests");
     Ok(())
 }
 
@@ -219,7 +219,7 @@ async fn keys_of_a_dead_holder_miss_can_be_stored_again_and_do_not_leak() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_silent_holder_loses_its_keys_and_learns_so_when_it_returns() -> Result<()> {
+async fn the_keys_of_a_silent_holder_are_stored_again_and_both_versions_are_served_whole() -> Result<()> {
     for is_cut_off in [false, true] {
         let cluster = Fixture::start(4).await?;
         let old = cluster.caches[0].put(signed(0..40, 0)).await?;
@@ -238,17 +238,9 @@ async fn a_silent_holder_loses_its_keys_and_learns_so_when_it_returns() -> Resul
             cluster.resume(0).await?;
         }
 
-        // The rest of the old put was one chunk with the keys that were replaced, and has gone with them.
         for cache in &cluster.caches {
-            eventually("all hosts agree", async || {
-                Ok(cache
-                    .resolve(&keys(0..40))
-                    .await?
-                    .iter()
-                    .map(|block| block.version())
-                    .eq(new.iter().copied()))
-            })
-            .await?;
+            crate::versions::is_served_when_named(cache, 0..20, &new).await?;
+            crate::versions::is_served_when_named(cache, 0..40, &old).await?;
         }
     }
     Ok(())

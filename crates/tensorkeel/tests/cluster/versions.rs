@@ -1,13 +1,12 @@
-//! A key has one version, and none once it has been dropped.
+//! A key has one version unless there are faults, and none once it has been dropped.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_client::{Cache, Version};
 use tensorkeel_cluster::{ClusterOptions, Disk};
-use tensorkeel_core::{KeyId, NodeId, NodeKey, SessionId, ShardConfig};
+use tensorkeel_core::{KeyId, NodeId, NodeKey, ShardConfig};
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, options};
@@ -16,6 +15,19 @@ use crate::sharing::{each_is_found_alone, keys, signed};
 
 async fn served(cache: &Cache, numbers: Range<u32>) -> Result<Vec<Version>> {
     Ok(cache.resolve(&keys(numbers)).await?.iter().map(|block| block.version()).collect())
+}
+
+pub(crate) async fn is_served_when_named(
+    cache: &Cache,
+    numbers: Range<u32>,
+    versions: &[Version],
+) -> Result<()> {
+    eventually("the version that is named is served", async || {
+        let view = cache.resolve_exact(&keys(numbers.clone()), versions).await?;
+        assert!(view.iter().zip(versions).all(|(block, version)| block.version() == *version));
+        Ok(view.missed() == 0)
+    })
+    .await
 }
 
 #[tokio::test]
@@ -148,9 +160,9 @@ async fn a_put_leaves_alone_the_resident_keys_in_its_middle() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_chain_gives_up_what_it_inherited_once_those_keys_have_been_stored_again() -> Result<()> {
+async fn a_put_takes_nothing_from_a_silent_host_s_branch_and_each_version_is_served_whole() -> Result<()> {
     let cluster = Fixture::without_spares(options(5)).await?;
-    // Two chunks, of which only the first has a link.
+    // They are two chunks.
     let old = cluster.caches[0].put(signed(0..70, 0)).await?;
     cluster.caches[0].put_after(keys(69..70).pop(), signed(70..100, 0)).await?;
     assert_eq!(served(&cluster.caches[1], 0..70).await?, old);
@@ -163,9 +175,9 @@ async fn a_chain_gives_up_what_it_inherited_once_those_keys_have_been_stored_aga
     cluster.resume(1).await?;
 
     assert!(new.iter().all(|version| !old.contains(version)));
+    assert_eq!(served(&cluster.caches[1], 0..70).await?, old);
     for cache in &cluster.caches[1..] {
-        eventually("it serves the later version", async || Ok(served(cache, 0..70).await? == new)).await?;
-        assert_eq!(cache.put(signed(0..70, 3)).await?, new);
+        is_served_when_named(cache, 0..70, &new).await?;
     }
     assert_eq!(served(&cluster.caches[1], 200..201).await?, branch);
     Ok(())
@@ -188,7 +200,7 @@ impl Straddling {
     }
 
     /// Only the drives have the conversation, and the shard is lost. Returns the hosts that have not been restarted too.
-    async fn on_disk_and_unlinked() -> Result<(Self, Vec<Cache>)> {
+    async fn on_disk_and_lost() -> Result<(Self, Vec<Cache>)> {
         let scene = Self::with(ClusterOptions { disk_bytes: 64 << 20, ..options(7) }, 4).await?;
         let cluster = &scene.cluster;
         for client in &cluster.clients {
@@ -258,47 +270,12 @@ impl Straddling {
 }
 
 #[tokio::test]
-async fn the_drives_do_not_give_a_version_whose_key_was_won_again_after_its_shard_was_lost() -> Result<()> {
-    let (scene, caches) = Straddling::on_disk_and_unlinked().await?;
-    let put = async || caches[0].put(signed(scene.second.clone(), 1)).await;
-    eventually("it is stored", async || Ok(put().await.is_ok())).await?;
-    let new = put().await?;
-
-    assert_ne!(new, scene.versions);
-    assert_eq!(scene.followed(&caches[1]).await?, new);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_move_does_not_bring_back_a_version_whose_key_was_won_again() -> Result<()> {
-    let (scene, caches) = Straddling::on_disk_and_unlinked().await?;
-    let (clients, second) = (&scene.cluster.clients, keys(scene.second.clone()));
-    let put = async || caches[0].put(signed(scene.second.clone(), 1)).await;
-    eventually("it is stored", async || Ok(put().await.is_ok())).await?;
-    assert_eq!(scene.followed(&caches[1]).await?, put().await?);
-    let head = KeyId::of(caches[0].namespace(), keys(scene.first.clone())[0].as_bytes());
-
-    // The first has given the earlier version up, and the second has never heard of it.
-    for host in (1..7).filter(|host| !scene.hosts.contains(host)).skip(1).take(2) {
-        let (session, to) = (SessionId::chain(caches[0].namespace(), head), clients[host].node());
-        let proposal = Proposal { action: Action::MoveSession { session, to }, reason: "test".into() };
-        eventually("it has moved", async || {
-            let decisions = clients[host].propose("test", vec![proposal.clone()]).await;
-            let earlier = scene.cluster.caches[host].resolve_exact(&second, &scene.versions).await?;
-            assert_eq!(earlier.len(), 0, "host {host} serves the earlier version");
-            Ok(decisions.is_ok_and(|it| it[0].error.is_none()))
-        })
-        .await?;
-    }
-    Ok(())
-}
-
-#[tokio::test]
 async fn a_version_that_is_read_from_the_drives_after_its_shard_was_lost_wins_again() -> Result<()> {
-    let (scene, caches) = Straddling::on_disk_and_unlinked().await?;
+    let (scene, caches) = Straddling::on_disk_and_lost().await?;
 
     assert_eq!(scene.followed(&caches[1]).await?, scene.versions);
 
+    each_is_found_alone(&caches[0], scene.second.clone()).await?;
     let put = async || caches[0].put(signed(scene.second.clone(), 1)).await;
     eventually("it is answered", async || Ok(put().await.is_ok())).await?;
     assert_eq!(put().await?, scene.versions);
@@ -306,8 +283,9 @@ async fn a_version_that_is_read_from_the_drives_after_its_shard_was_lost_wins_ag
 }
 
 #[tokio::test]
-async fn a_host_gives_up_a_version_whose_key_was_won_again_after_its_shard_was_lost() -> Result<()> {
-    // Two chunks, of which only the first has a link.
+async fn a_version_outlasts_another_that_was_put_while_its_host_was_silent_and_its_key_s_shard_lost()
+-> Result<()> {
+    // They are two chunks.
     let scene = Straddling::start(70).await?;
     let Straddling { cluster, second, versions, .. } = &scene;
     cluster.pause(0)?;
@@ -320,9 +298,8 @@ async fn a_host_gives_up_a_version_whose_key_was_won_again_after_its_shard_was_l
 
     assert_ne!(new, *versions);
     for cache in caches {
-        eventually("it serves the later version", async || Ok(served(cache, second.clone()).await? == new))
-            .await?;
-        assert_eq!(cache.put(signed(second.clone(), 2)).await?, new);
+        is_served_when_named(cache, second.clone(), &new).await?;
+        is_served_when_named(cache, second.clone(), versions).await?;
     }
     Ok(())
 }
@@ -334,16 +311,8 @@ async fn the_first_version_wins_again_after_the_shard_of_its_key_was_lost() -> R
 
     let other = scene.lose_shard().await?;
 
-    // A shard that changes hands meanwhile may be counted twice.
-    eventually("a chain and a link are listed", async || {
-        let (before, mut entries) = (cluster.clients[other].map().await?.shards, 0);
-        for host in 0..7 {
-            entries += cluster.connect(host).await?.status().await?.directory_entries;
-        }
-        sleep(Duration::from_millis(200)).await;
-        Ok(entries == 2 && cluster.clients[other].map().await?.shards == before)
-    })
-    .await?;
+    let alone = keys(second.start..second.start + 1);
+    eventually("its hint is back", async || Ok(cluster.caches[other].prefix_len(&alone).await? == 1)).await?;
     assert_eq!(cluster.caches[other].put(signed(second.clone(), 1)).await?, *versions);
     Ok(())
 }

@@ -385,12 +385,7 @@ impl Disks {
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
-    /// Whether any of `chunks` could be read, now or once a member is back.
-    pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
-        !self.locator.find(chunks, Goal::Readable, Scope::Patient).await.is_all_lost
-    }
-
-    /// The same, before a record is freed for having none. A member that is away may have some, unless it is `excused`.
+    /// Whether any of `chunks` could be read, before a record is freed for having none. A member that is away may have some, unless it is `excused`.
     pub(crate) async fn may_have_any_of(&self, chunks: &[ChunkRef], excused: &[NodeId]) -> bool {
         let scope = Scope::Remains { excused, count: Count::All };
         self.may_remain(chunks, scope).await

@@ -17,7 +17,7 @@ use crate::store::Memory;
 const TICK: Duration = Duration::from_millis(50);
 /// Half a second. It is counted in ticks, so that a pause of this node is not blamed on the other.
 const SILENT_TICKS: u32 = 10;
-/// For how long those who ask only once do not ask a node that has not answered.
+/// For how long a node that has not answered is not asked.
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 /// The ticks end a call long before this.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -35,15 +35,6 @@ pub(crate) enum Possession {
     Unknown,
     /// It keeps at least one.
     Has,
-}
-
-/// How hard a node that does not answer is asked.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Patience {
-    /// Once, unless it has just been silent.
-    Once,
-    /// Again and again for half a second, even if it refuses connections. That may be a firewall's doing.
-    Full,
 }
 
 /// Both ends of that question.
@@ -69,15 +60,10 @@ impl Possessions {
     }
 
     /// The most that `node` has of any of `chunks`.
-    pub(in crate::store) async fn ask(
-        &self,
-        node: NodeId,
-        chunks: &[ChunkRef],
-        patience: Patience,
-    ) -> Possession {
+    pub(in crate::store) async fn ask(&self, node: NodeId, chunks: &[ChunkRef]) -> Possession {
         let mut most = Possession::Lacks;
         for part in chunks.chunks(MAX_CHUNKS) {
-            let Some(answer) = self.ask_part(node, part, patience).await else { return Possession::Unknown };
+            let Some(answer) = self.ask_part(node, part).await else { return Possession::Unknown };
             most = answer.into_iter().fold(most, Possession::max);
             if most == Possession::Has {
                 break;
@@ -88,24 +74,19 @@ impl Possessions {
 
     pub(in crate::store) async fn has_all(&self, node: NodeId, chunks: &[ChunkRef]) -> bool {
         for part in chunks.chunks(MAX_CHUNKS) {
-            if self.ask_part(node, part, Patience::Once).await != Some(vec![Possession::Has; part.len()]) {
+            if self.ask_part(node, part).await != Some(vec![Possession::Has; part.len()]) {
                 return false;
             }
         }
         true
     }
 
-    async fn ask_part(
-        &self,
-        node: NodeId,
-        chunks: &[ChunkRef],
-        patience: Patience,
-    ) -> Option<Vec<Possession>> {
+    async fn ask_part(&self, node: NodeId, chunks: &[ChunkRef]) -> Option<Vec<Possession>> {
         let was_silent = self.silent_until.borrow().get(&node).is_some_and(|until| *until > Instant::now());
-        if patience == Patience::Once && (was_silent || self.fetcher.is_shunned(node)) {
+        if was_silent || self.fetcher.is_shunned(node) {
             return None;
         }
-        let answer = self.call(node, chunks, patience).await;
+        let answer = self.call(node, chunks).await;
         let (mut silent, now) = (self.silent_until.borrow_mut(), Instant::now());
         silent.retain(|other, until| *until > now && *other != node);
         match answer {
@@ -116,16 +97,10 @@ impl Possessions {
         answer
     }
 
-    async fn call(&self, node: NodeId, chunks: &[ChunkRef], patience: Patience) -> Option<Vec<Possession>> {
+    async fn call(&self, node: NodeId, chunks: &[ChunkRef]) -> Option<Vec<Possession>> {
         let calls = async {
-            loop {
-                let question = chunks.iter().map(|chunk| (chunk.id, chunk.bytes)).collect();
-                let answer = self.calls.call(node, question, Instant::now() + CALL_TIMEOUT).await;
-                if answer.is_some() || patience == Patience::Once {
-                    return answer?.ok();
-                }
-                sleep(TICK / 2).await;
-            }
+            let question = chunks.iter().map(|chunk| (chunk.id, chunk.bytes)).collect();
+            self.calls.call(node, question, Instant::now() + CALL_TIMEOUT).await?.ok()
         };
         let silence = async {
             for _ in 0..SILENT_TICKS {

@@ -16,16 +16,17 @@ use tensorkeel_core::{
 use tensorkeel_stored::Unreadable;
 use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 
+use super::attachment::name_of;
 use super::erasures::Erasures;
 use super::frees::Frees;
 use super::keys::{Fingerprint, Run};
 use super::receipts::{Account, Receipts};
 use super::{
-    Anchor, AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, ShardTime, Verdict,
+    Anchor, AttachedTo, Holder, Move, Origin, RequestId, Session, ShardState, ShardTime, Terms, Verdict,
 };
 use crate::directory::Checkpoint;
 
-/// A part is closed once it has so many sessions, chunks and links. It then stays in the processor's cache.
+/// A part is closed once it has so many sessions and chunks. It then stays in the processor's cache.
 const PART_ENTRIES: usize = 1 << 12;
 
 type Result<T> = std::result::Result<T, Unreadable>;
@@ -36,7 +37,7 @@ impl Checkpoint {
         let Self {
             config,
             member,
-            state: ShardState { stamp, fence, time, sessions, keys, links, receipts, frees, erasures },
+            state: ShardState { stamp, fence, time, sessions, keys, receipts, frees, erasures },
         } = self;
         let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
         let Receipts { accounts, readers } = receipts;
@@ -81,10 +82,6 @@ impl Checkpoint {
             make_room(&mut writer, 1 + session.chunks.len());
             store_session(&mut writer, id, session);
         }
-        for (namespace, key, Link { chain, epoch }) in links.iter() {
-            make_room(&mut writer, 1);
-            writer.add_link(namespace.0.as_str(), key.0, chain.0, epoch.into());
-        }
         for (chain, Run { first, keys }) in keys.runs_from(Bound::Unbounded) {
             make_room(&mut writer, keys.len());
             let fingerprints = keys.iter().flat_map(|key| key.0).collect();
@@ -97,7 +94,8 @@ impl Checkpoint {
     pub fn load(parts: impl IntoIterator<Item = Result<Part>>) -> Result<Vec<Self>> {
         let mut checkpoints = Vec::new();
         for part in parts {
-            let Part { shard, namespaces, nodes, sessions, chunks, links, keys } = part?;
+            // The index is derived from the chains alone, so the links of earlier formats are left out.
+            let Part { shard, namespaces, nodes, sessions, chunks, links: _, keys } = part?;
             checkpoints.extend(shard.map(load_shard).transpose()?);
             let Self { state, .. } =
                 checkpoints.last_mut().ok_or_else(|| malformed("a part has no shard"))?;
@@ -117,15 +115,6 @@ impl Checkpoint {
                     KeyId(chain),
                     &Run { first, keys: keys.iter().copied().map(Fingerprint).collect() },
                 );
-            }
-            for stored::Links { namespace, keys, chains, generations, indexes } in links {
-                let (namespace, lens) =
-                    (entry(&namespaces, namespace)?, [chains.len(), generations.len(), indexes.len()]);
-                check(lens == [keys.len(); _], "the columns of links differ in length")?;
-                for (at, key) in keys.into_iter().enumerate() {
-                    let epoch = Stamp { generation: generations[at], index: indexes[at] };
-                    state.links.insert(&namespace, KeyId(key), Link { chain: KeyId(chains[at]), epoch });
-                }
             }
         }
         Ok(checkpoints)
@@ -147,7 +136,6 @@ fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
         time: ShardTime(shard.time),
         sessions: Default::default(),
         keys: Default::default(),
-        links: Default::default(),
         erasures: Erasures {
             by_tenant: Arc::new(shard.erasures.iter().map(|it| (it.tenant, it.version)).collect()),
             others_until: shard.other_erasures_until,
@@ -231,14 +219,13 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         is_recovered,
     } = *session;
     // A stop has written every state, which is then like any other chunk.
-    for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in, cut, is_state: _ } in chunks {
+    for &ChunkRef { id, blocks, bytes, first_key, stripe, cut, is_state: _ } in chunks {
         writer.add_stripe(stripe.map_or(0, |stripe| stripe.0.get()));
         let columns = &mut writer.part.chunks;
         columns.ids.extend_from_slice(&id.0.0);
         columns.first_keys.push(first_key.to_bits());
         columns.blocks.push(blocks);
         columns.bytes.push(bytes);
-        columns.claimed_in.push(claimed_in.map_or(0, NonZeroU32::get));
         if cut != Cut::default() {
             columns.cuts.resize(columns.blocks.len() - 1, 0);
             columns.cuts.push(cut.0);
@@ -297,14 +284,22 @@ fn load_session(
         |it: stored::Holder| Ok(Holder { node: node(it.node)?, blocks: it.blocks, needed: it.is_needed });
     let moving =
         |it: stored::Move| Ok(Move { id: it.id.into(), target: node(it.target)?, frozen: it.is_frozen });
+    let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;
+    let id = SessionId { name, namespace: entry(namespaces, stored.namespace)? };
+    let len = len.ok_or_else(|| malformed("a session is too long"))?;
+    // Before format 12 a chain was always named after its first own key, and only that said what it had inherited.
+    let own = id
+        .as_chain()
+        .and_then(|head| chunks.iter().position(|it| it.first_key.within(&id.namespace) == head));
+    let inherited = own.map_or(stored.inherited, |own| chunks[..own].iter().map(|it| it.blocks).sum());
     let session = Session {
         incarnation: stored.incarnation.into(),
         epoch: stored.epoch.unwrap_or(stored.incarnation).into(),
         truncated_in: stored.truncated_in.unwrap_or_default().into(),
         truncator_len: stored.truncator_len,
         home: node(stored.home)?,
-        len: len.ok_or_else(|| malformed("a session is too long"))?,
-        inherited: stored.inherited,
+        len,
+        inherited,
         chunks,
         holders: stored.holders.into_iter().map(holder).collect::<Result<_>>()?,
         moving: stored.moving.map(moving).transpose()?,
@@ -315,14 +310,13 @@ fn load_session(
             ),
             None => Retention::Evictable,
         },
-        attached_to: stored.attached_to.map(|to| load_attachment(to, namespaces)).transpose()?,
+        attached_to: stored.attached_to.map(|to| load_attachment(to, &id, namespaces)).transpose()?,
         origin: NonZeroU64::new(stored.origin).map(Origin),
         used: ShardTime(stored.used),
         retained_at: stored.retained_at.unwrap_or(stored.incarnation).into(),
         is_recovered: stored.is_recovered,
     };
-    let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;
-    Ok((SessionId { name, namespace: entry(namespaces, stored.namespace)? }, session))
+    Ok((id, session))
 }
 
 fn unless_default<T: From<Stamp>>(stamp: Stamp) -> Option<T> {
@@ -330,38 +324,40 @@ fn unless_default<T: From<Stamp>>(stamp: Stamp) -> Option<T> {
 }
 
 fn store_attachment(writer: &mut PartWriter, to: &AttachedTo) -> stored::AttachedTo {
-    let AttachedTo { session, name, bound_at, put_after, renewed, anchor } = to;
+    let AttachedTo { session, terms: Terms { since, anchor } } = to;
     stored::AttachedTo {
-        session: session.0,
-        renewed: (*renewed).into(),
-        name: name.as_ref().map(|id| id.name.to_string()).unwrap_or_default(),
-        namespace: name.as_ref().map_or(0, |id| writer.namespace(id.namespace.0.as_str())),
-        bound_at: bound_at.map(Into::into),
-        put_after: unless_default(*put_after),
+        session: name_of(session).0,
+        renewed: Default::default(),
+        name: session.name.to_string(),
+        namespace: writer.namespace(session.namespace.0.as_str()),
+        bound_at: None,
+        put_after: unless_default(*since),
         anchor_blocks: anchor.map(|it| it.blocks),
         anchor_chunk: anchor.map_or(0, |it| it.chunk),
     }
 }
 
-fn load_attachment(to: stored::AttachedTo, namespaces: &[Namespace]) -> Result<Arc<AttachedTo>> {
-    let name = |name| {
-        let name = Name::new(name).map_err(Unreadable::malformed)?;
-        Ok(SessionId { name, namespace: entry(namespaces, to.namespace)? })
+fn load_attachment(
+    to: stored::AttachedTo,
+    chain: &SessionId,
+    namespaces: &[Namespace],
+) -> Result<Arc<AttachedTo>> {
+    let session = match to.name.as_str() {
+        "" => SessionId::chain(&chain.namespace, KeyId(to.session)),
+        name => SessionId {
+            name: Name::new(name).map_err(Unreadable::malformed)?,
+            namespace: entry(namespaces, to.namespace)?,
+        },
     };
-    Ok(Arc::new(AttachedTo {
-        session: KeyId(to.session),
-        name: (!to.name.is_empty()).then(|| name(&to.name)).transpose()?,
-        bound_at: to.bound_at.map(Into::into),
-        put_after: to.put_after.unwrap_or_default().into(),
-        renewed: to.renewed.into(),
-        anchor: to.anchor_blocks.map(|blocks| Anchor { blocks, chunk: to.anchor_chunk }),
-    }))
+    let since = [to.bound_at, to.put_after].into_iter().flatten().map(Stamp::from).max().unwrap_or_default();
+    let anchor = to.anchor_blocks.map(|blocks| Anchor { blocks, chunk: to.anchor_chunk });
+    Ok(Arc::new(AttachedTo { session, terms: Terms { since, anchor } }))
 }
 
 fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item = ChunkRef>> {
-    let stored::Chunks { ids, first_keys, blocks, bytes, stripe_changes, claimed_in, cuts } = columns;
+    let stored::Chunks { ids, first_keys, blocks, bytes, stripe_changes, claimed_in: _, cuts } = columns;
     let ((ids, rest), mut stripe) = (ids.as_chunks(), 0);
-    let lens = [first_keys.len(), blocks.len(), bytes.len(), stripe_changes.len(), claimed_in.len()];
+    let lens = [first_keys.len(), blocks.len(), bytes.len(), stripe_changes.len()];
     check(
         rest.is_empty() && lens == [ids.len(); _] && cuts.len() <= ids.len(),
         "the columns of chunks differ in length",
@@ -374,7 +370,6 @@ fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item =
             bytes: bytes[at],
             first_key: KeyHash::from_bits(first_keys[at]),
             stripe: NonZeroU32::new(stripe).map(Stripe),
-            claimed_in: NonZeroU32::new(claimed_in[at]),
             cut: Cut(cuts.get(at).copied().unwrap_or(0)),
             is_state: false,
         }

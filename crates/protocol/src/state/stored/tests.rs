@@ -14,7 +14,7 @@ fn stamp(index: u64) -> Stamp {
 fn chunk(number: u32) -> ChunkRef {
     let bare = ChunkRef::bare(ChunkId(Digest::of(&number.to_le_bytes())), 1 + number % 64, 1000 + number);
     let stripe = NonZeroU32::new(number / 2 % 3 * 0x7000_0001).map(Stripe);
-    ChunkRef { stripe, claimed_in: NonZeroU32::new(number % 2 * 5), ..bare }
+    ChunkRef { stripe, ..bare }
 }
 
 /// It has a different value in each field that format 9 had. The files beside this are what two formats made of it.
@@ -41,16 +41,10 @@ fn sample() -> Checkpoint {
         let (namespace, key) = (&namespaces[number as usize % 2], KeyId(number.into()));
         let name = Name::new(&format!("agent-{number}")).unwrap();
         state.sessions.extend(SessionId { name, namespace: namespace.clone() }, session);
-        let attached_to = Some(Arc::new(AttachedTo {
-            session: KeyId(21),
-            name: None,
-            bound_at: None,
-            put_after: Stamp::default(),
-            renewed: stamp(22),
-            anchor: None,
-        }));
+        let terms = Terms { since: Stamp::default(), anchor: None };
+        let attached_to =
+            Some(Arc::new(AttachedTo { session: SessionId::chain(namespace, KeyId(21)), terms }));
         state.sessions.extend(SessionId::chain(namespace, key), Session { attached_to, ..plain });
-        state.links.insert(namespace, key, Link { chain: KeyId(23), epoch: stamp(24) });
     }
     use Verdict::*;
     let verdicts = [Applied, AlreadyThere, Missing, Superseded, Conflict, Frozen, Cancelled, Stale, Full];
@@ -102,15 +96,12 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
         let chunks = if number == 7 { 2 * PART_ENTRIES as u32 } else { number % 4 };
         let mut session = Session::new(stamp(number.into()), node(1), (0..chunks).map(chunk).collect());
         session.retained_at = stamp((number + number % 2).into());
-        let name =
-            Some(SessionId { name: Name::new("agent").unwrap(), namespace: Namespace::new("of").unwrap() });
         let to = AttachedTo {
-            session: KeyId(1),
-            name,
-            bound_at: Some(stamp(2)),
-            put_after: stamp(6),
-            renewed: stamp(3),
-            anchor: Some(Anchor { blocks: 4, chunk: 5 }),
+            session: SessionId {
+                name: Name::new("agent").unwrap(),
+                namespace: Namespace::new("of").unwrap(),
+            },
+            terms: Terms { since: stamp(6), anchor: Some(Anchor { blocks: 4, chunk: 5 }) },
         };
         session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
         large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
@@ -121,7 +112,6 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
         large.state.erasures.insert(&number.to_string(), number.into());
         let keys = vec![Fingerprint([number as u8; 6]); number as usize % 3];
         large.state.keys.extend(KeyId(number.into()), &Run { first: number, keys });
-        large.state.links.insert(&namespace, KeyId(number.into()), Link { chain: KeyId(1), epoch: stamp(1) });
     }
     let saved = [sample(), large, sample()];
 
@@ -142,4 +132,25 @@ fn a_body_with_any_byte_changed_is_refused_or_gives_a_state_that_can_be_stored_a
             }
         }
     }
+}
+
+#[test]
+fn a_chain_of_an_earlier_format_keeps_what_it_inherited_and_the_session_to_which_it_was_bound() {
+    let (mut old, namespace) = (sample(), Namespace::new("old").unwrap());
+    let chunks =
+        Vec::from_iter((1..4).map(|it: u8| ChunkRef { first_key: KeyHash::of(&[it]), ..chunk(it.into()) }));
+    let chain = SessionId::chain(&namespace, chunks[2].first_key.within(&namespace));
+    let session = SessionId { name: Name::new("agent").unwrap(), namespace };
+    let to = AttachedTo { session, terms: Terms { since: stamp(6), anchor: None } };
+    let record = Session { attached_to: Some(Arc::new(to)), ..Session::new(stamp(1), node(1), chunks) };
+    old.state.sessions = Default::default();
+    old.state.sessions.extend(chain.clone(), record);
+    let body = body_of(&[old]);
+    let mut part = read(&body).unwrap().unwrap().1.next().unwrap().unwrap();
+    part.sessions[0].attached_to.as_mut().unwrap().bound_at = Some(stamp(7).into());
+
+    let loaded = Checkpoint::load([Ok(part)]).unwrap();
+
+    let record = loaded[0].state.session(&chain).unwrap();
+    assert_eq!((record.first_own(), record.attached_to.as_ref().unwrap().terms.since), (2, stamp(7)));
 }

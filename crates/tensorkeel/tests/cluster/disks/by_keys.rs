@@ -38,8 +38,8 @@ async fn a_prompt_on_disk_does_not_keep_a_dead_host_s_chains_and_forks_listed() 
         Ok(staying.sessions().await?.len() == 1)
     })
     .await?;
-    eventually("a chain, a link and a session are left", async || {
-        Ok(total(&cluster, |status| status.directory_entries).await? == 3)
+    eventually("a chain and a session are left", async || {
+        Ok(total(&cluster, |status| status.directory_entries).await? == 2)
     })
     .await?;
     assert_eq!(read(&cluster, 2, "parent").await?, [10]);
