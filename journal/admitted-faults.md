@@ -83,7 +83,7 @@ Each is described as it was then, and some rows overlap.
 | overload-by-keys-misses-untraced | At twice the load by keys, 18% of the blocks were missed with no turn shed, and the cause was not traced | not yet tried |  |
 | waiting-resolves-test-failed-once | The test that resolves by keys wait for each other and miss nothing failed once, for a cause that is unknown (suspected) | no bug | It did not happen in 46 runs on a loaded machine, 28 of them on one or two shared cores |
 | refused-put-starves-others | After one large put is refused, puts as large get no help against local hits by keys for 10 s, and can get `Full` although they would fit | open | `refused-put-starves-others` |
-| one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | open | `one-down-shard-stops-all-saves` |
+| one-down-shard-stops-all-saves | One shard that is down trips an adapter's circuit breaker, which then skips the puts to all other shards for two timeouts | fixed | `a_put_waits_for_a_silent_shard_only_once` |
 | kv-events-omit-tenants | KV events leave out every salted request, so routers that follow them do not know where tenants' blocks are | open | `kv-events-omit-tenants` |
 | backup-false-alarm-without-locks | On a file system without locks, overlapping backups can say that a healthy etcd has gone backwards | fixed | [journal](bugs/backup-false-alarm-without-locks.md) |
 | doctor-misses-foreign-lock | `doctor` passes a node that cannot start if its data directory is locked from another container, or on a file system that `/proc/locks` does not list | fixed | [journal](bugs/doctor-misses-foreign-lock.md) |

@@ -4,8 +4,8 @@
 
 **Found by.** It was an admitted fault, which an independent tester (a model) then showed.
 
-**Cause.** The script's first lines have it.
+**Cause.** An adapter has one breaker for all puts, and each put that waited in vain for its shard opened it.
 
-**Fix.** None yet.
+**Fix.** [A put takes another shard](../plain-puts.md). With two of five hosts paused, transformers then skipped none of 60 saves.
 
-**Test.** `known_issues/one-down-shard-stops-all-saves.py` is expected to fail.
+**Test.** The story `a_put_waits_for_a_silent_shard_only_once`.
