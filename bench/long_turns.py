@@ -1,6 +1,6 @@
-"""The processor time of one turn of a long conversation, in its node and in the Python clients of its ranks.
+"""How long one turn of a long conversation takes, and its processor time in its node and in its ranks.
 
-Each rank is a process. It makes the adapters' calls with all keys so far, and stores 16 new blocks.
+Each rank is a Python process. It makes the adapters' calls with all keys so far, and stores 16 new blocks.
 With ``--keys packed`` it unpickles a `tk.Keys` on the clock, as vLLM's workers do, and keeps no list.
 ``--adapter`` adds the code that all adapters have around those calls, and unpickles a list too.
 """
@@ -50,7 +50,7 @@ def with_adapter(layer: Layer, name: str | None, keys: Sequence[bytes], parts: l
 def run_rank(
     orders: Connection, sockets: list[Path], rank: int, engine: str, args: argparse.Namespace, by_keys: bool
 ) -> None:
-    """For each host and length that it is sent, it takes a turn and answers with its processor time."""
+    """For each host and length that it is sent, it takes a turn and answers with its times."""
     part: dict[str, Any] = {"rank": rank, "ranks": args.ranks, "engine": engine}
     if args.adapter:
         hosts = [partial(with_adapter, Layer(socket, 30, **part)) for socket in sockets]
@@ -67,10 +67,12 @@ def run_rank(
         if packed is not None:
             packed += keys[before:]
         sent = pickle.dumps(packed or keys) if packed or args.adapter else None
-        start = time.process_time()
+        orders.send("ready")
+        orders.recv()
+        began, start = time.monotonic(), time.process_time()
         found = hosts[host](None if by_keys else "agent", pickle.loads(sent) if sent else keys, parts)
         assert found == before, f"it has found {found} of {before} blocks"
-        orders.send(time.process_time() - start)
+        orders.send((began, time.monotonic(), time.process_time() - start))
 
 
 def node_seconds(cluster: tk.LocalCluster, host: int) -> float:
@@ -91,22 +93,28 @@ def measure(args: argparse.Namespace, by_keys: bool) -> None:
             theirs.close()
             pipes.append(ours)
 
-        def take_turn(host: int) -> tuple[float, float]:
+        def take_turn(host: int) -> tuple[float, float, float]:
             nonlocal blocks
             start, blocks = node_seconds(cluster, host), blocks + NEW_BLOCKS
-            for pipe in pipes:
-                pipe.send((host, blocks))
-            clients = sum(pipe.recv() for pipe in pipes)
+            for order in (host, blocks), "go":
+                for pipe in pipes:
+                    pipe.send(order)
+                answers = [pipe.recv() for pipe in pipes]
+            began, ended, clients = zip(*answers, strict=True)
             # Views are released behind the turn, which counts too.
             time.sleep(0.01)
-            return node_seconds(cluster, host) - start, clients
+            return node_seconds(cluster, host) - start, sum(clients), max(ended) - min(began)
 
         take_turn(0)
         time.sleep(1)
         for place, hosts in ("at home", [0] * TURNS_AT_HOME), ("new host", list(range(1, HOSTS))):
-            node, clients = (1000 * statistics.mean(it) for it in zip(*map(take_turn, hosts), strict=True))
+            *used, took = zip(*map(take_turn, hosts), strict=True)
+            node, clients = (1000 * statistics.mean(it) for it in used)
             way = "by keys" if by_keys else "session"
-            print(f"{ranks} ranks, {way}, {place:<8}  node {node:7.2f} ms  all clients {clients:7.2f} ms")
+            print(
+                f"{ranks} ranks, {way}, {place:<8}  median {1000 * statistics.median(took):7.2f} ms"
+                f"  node {node:7.2f} ms  all clients {clients:7.2f} ms"
+            )
         for pipe in pipes:
             pipe.send(None)
 
