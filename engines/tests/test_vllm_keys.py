@@ -281,7 +281,7 @@ def test_a_decoder_waits_for_the_checkpoint_that_its_prefiller_stores(config, ha
 
 @pytest.mark.parametrize("awaited", [0, 2, 3])
 def test_a_decoders_rank_loads_what_its_turn_has_found_whatever_its_wait_has(awaited):
-    finder = Finder(MagicMock(has_other_ranks=True), "", Groups(32), [0])
+    finder = Finder(MagicMock(shares_lookups=True), "", Groups(32), [0])
     finder._await_prefill = lambda *_: ["awaited"] * awaited
     context, prefix = MagicMock(gather=lambda _: ["turn's"] * 2), SimpleNamespace(blocks=[])
     prefix.extend = prefix.blocks.extend
@@ -292,7 +292,7 @@ def test_a_decoders_rank_loads_what_its_turn_has_found_whatever_its_wait_has(awa
 
 
 def test_a_decoders_rank_releases_what_its_wait_has_pinned_before_its_turn():
-    finder, pinned = Finder(MagicMock(has_other_ranks=True), "", Groups(32), [0]), WeakSet()
+    finder, pinned = Finder(MagicMock(shares_lookups=True), "", Groups(32), [0]), WeakSet()
 
     def await_prefill(*_):
         pinned.add(blocks := Joined())

@@ -29,11 +29,12 @@ class CacheHandle:
         return self._native.namespace
 
     def for_request(self, name: str | int) -> Self:
-        """The same rank's cache for one request. Call it once, and keep it. An only rank needs none.
+        """The same rank's cache for one request. Call it once, and keep it.
 
         All ranks give the same ``name``, which the engine uses only once, and make the same resolves, streams
         and reads. Rank 0 looks, and the others wait for it and take its blocks. So a request has one version
-        of each key, and misses any other. Its sessions and turns inherit it.
+        of each key, and misses any other. Its sessions and turns inherit it. An only rank needs none,
+        unless it has replicas.
         """
         return type(self)(self._native.for_request(str(name)))
 

@@ -185,6 +185,23 @@ def test_what_the_node_has_checked_is_trusted_only_in_that_call(
     assert [len(tk.checked(blocks)) for blocks in (fetched, local)] == [1, 0]
 
 
+def test_a_late_rank_checks_what_the_first_has_fetched_and_released(two_hosts: tk.LocalCluster) -> None:
+    contents, client, name = fresh(1, 64 * KIB), two_hosts.connect(0), tk.draw_engine_name()
+    two_hosts.connect(1).cache("model").open("agent").append(*contents)
+    first, late = (
+        client.cache("model", rank=rank, ranks=2, engine=name, any_ranks=True).for_request(1)
+        for rank in range(2)
+    )
+    with first.read("agent") as blocks:
+        assert len(blocks) == 1
+    until(lambda: client.status()["pins"] == 0)
+    flip_a_bit_of(contents.buffers[0], two_hosts, at=48 * KIB)
+
+    blocks = late.read("agent")
+
+    assert (len(blocks), blocks.missed) == (0, 1)
+
+
 def test_rot_that_a_turn_adopts_unread_is_found_when_it_is_loaded(lone_node: tk.LocalCluster) -> None:
     cache, prompt, own = lone_node.connect().cache("model").checked_on_load(), fresh(1), fresh(1)
     versions = cache.put(*prompt)

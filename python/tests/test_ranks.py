@@ -389,22 +389,39 @@ def test_ranks_that_only_read_find_each_block_as_soon_as_another_host_has_it(
             assert [block.data for block in reader.find(keys)] == [it[: 2 * KIB] for it in buffers[: at + 1]]
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize("writes", [False, True])
 def test_workers_with_the_same_heads_follow_the_first(
-    shared_cluster: tk.LocalCluster, namespace: str, writes: bool
+    shared_cluster: tk.LocalCluster, namespace: str, writes: bool, ranks: int
 ) -> None:
     name, socket = tk.draw_engine_name(), shared_cluster.socket(0)
     shared_cluster.connect(1).cache(namespace).open("chat").append(PROMPT[:3], [b"ab"] * 3)
     shared_cluster.connect(1).cache(namespace).put(PROMPT[3:5], [b"ab"] * 2)
 
     def find(worker: int) -> bytes:
-        with closing(Layer(socket, 60, rank=worker // 2, ranks=2, engine=name, replica=worker % 2 > 0)) as it:
-            context = Context(it, namespace, 1, "chat", writes=writes, request=1)
+        layer = Layer(socket, 60, rank=worker // 2, ranks=ranks, engine=name, replica=worker % 2 > 0)
+        with closing(layer):
+            context = Context(layer, namespace, 2 // ranks, "chat", writes=writes, request=1)
             found = b"".join(block.data for block in tk.checked(context.find(PROMPT)))
-            assert context.save(5, PROMPT[5:6], [found[:1]]) == (writes and not it.is_replica)
+            assert context.save(5, PROMPT[5:6], [found[: 2 // ranks]]) == (writes and not layer.is_replica)
             return found
 
-    assert together(find, range(4)) == [b"aaaaa", b"aaaaa", b"bbbbb", b"bbbbb"]
+    expected = [b"ab" * 5] * 2 if ranks == 1 else [b"aaaaa", b"aaaaa", b"bbbbb", b"bbbbb"]
+    assert together(find, range(2 * ranks)) == expected
+
+
+def test_the_replicas_of_an_only_rank_mix_no_versions(client: tk.Client, namespace: str) -> None:
+    name, writer = tk.draw_engine_name(), [client.cache(namespace)]
+    workers = [client.cache(namespace, engine=name, replica=it) for it in (False, True)]
+    first, replica = request(workers)
+    store(writer, "old", b"1")
+    with first.resolve(PROMPT):
+        writer[0].free("old")
+        store(writer, "new", b"2")
+        assert found_by(replica) == b"1" * 8
+    assert [found_by(cache) for cache in request(workers)] == [b"2" * 8] * 2
+    with pytest.raises(ValueError, match="for_request"):
+        workers[1].resolve(PROMPT)
 
 
 def test_ranks_find_a_state_beside_another_version_of_its_prefix(

@@ -45,21 +45,21 @@ impl Cache {
 
     /// As [`Self::for_rank`], for the `engine` whose name [`draw_engine_name`](crate::draw_engine_name) has given.
     pub fn for_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
-        let part = Part::new(rank, ranks)?;
-        let part = if ranks > 1 { part.of_engine(engine_id(engine)?) } else { part };
+        let part = Part::new(rank, ranks)?.of_engine(engine_id(engine)?);
         if ranks > 1 && !part.is_named() {
             self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
         }
-        Ok(Self::new(self.client.with_rank(part, false), self.namespace.clone()))
+        Ok(Self::new(self.client.with_rank(part), self.namespace.clone()))
     }
 
     /// The same rank's cache in a further process that has this rank. It only reads, and takes what rank 0 finds.
     #[must_use]
     pub fn for_replica(&self) -> Self {
-        Self::new(self.client.with_rank(self.client.part, true), self.namespace.clone())
+        Self::new(self.client.for_replica(), self.namespace.clone())
     }
 
-    /// The same rank's cache for one request. Its sessions, turns and streams inherit that. An only rank needs none.
+    /// The same rank's cache for one request. Its sessions, turns and streams inherit that. An only rank needs none,
+    /// unless it has replicas.
     ///
     /// All ranks give the same `name`, which the engine uses only once, and make the same resolves, streams and reads.
     /// Rank 0 looks, and the others wait for it and take its blocks. So a request has one version of each key, and misses

@@ -36,6 +36,8 @@ pub struct Client {
     pub(crate) goes_by_progress: bool,
     pub(crate) part: Part,
     pub(crate) request_id: u64,
+    /// Its part, with the name of its engine even if it is the only rank. That may have replicas.
+    pub(crate) member: Part,
     /// Another process has its rank too, and that one looks and writes.
     pub(crate) is_replica: bool,
     pub(crate) request: Option<Arc<NamedRequest>>,
@@ -89,6 +91,7 @@ impl Client {
             goes_by_progress: false,
             part: Part::WHOLE,
             request_id: 0,
+            member: Part::WHOLE,
             is_replica: false,
             request: None,
             is_apart: false,
@@ -142,8 +145,13 @@ impl Client {
     }
 
     /// The same client for another rank, which is in no request yet.
-    pub(crate) fn with_rank(&self, part: Part, is_replica: bool) -> Self {
-        Self { part, is_replica, request: None, ..self.clone() }
+    pub(crate) fn with_rank(&self, member: Part) -> Self {
+        let part = if member.ranks() > 1 { member } else { Part::WHOLE };
+        Self { part, member, is_replica: false, request: None, ..self.clone() }
+    }
+
+    pub(crate) fn for_replica(&self) -> Self {
+        Self { is_replica: true, request: None, ..self.clone() }
     }
 
     pub(crate) fn for_any_ranks(&self) -> Self {
@@ -152,7 +160,7 @@ impl Client {
 
     pub(crate) fn for_request(&self, name: &str) -> Result<Self> {
         let unnamed = Self { request: None, ..self.clone() };
-        if self.is_alone() {
+        if unnamed.is_alone() && !self.member.is_named() {
             return Ok(unnamed);
         }
         Ok(Self { request: Some(Arc::new(NamedRequest::new(unnamed, name)?)), ..self.clone() })
@@ -168,7 +176,12 @@ impl Client {
         Self { is_apart: true, checking: self.checking.max(Checking::Never), ..self.clone() }
     }
 
+    /// Whether its lookups are its own.
     pub(crate) fn is_alone(&self) -> bool {
+        self.is_apart || self.part == Part::WHOLE && !self.is_replica && self.request.is_none()
+    }
+
+    pub(crate) fn counts_alone(&self) -> bool {
         self.is_apart || self.part == Part::WHOLE
     }
 

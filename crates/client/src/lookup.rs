@@ -51,7 +51,7 @@ pub(crate) struct Lookup {
 
 impl NamedRequest {
     pub(crate) fn new(client: Client, name: &str) -> Result<Self> {
-        if !client.part.is_named() {
+        if !client.member.is_named() {
             let text = "ranks that name a request must name their engine too: \
                         call `draw_engine_name` once, and give the result to all ranks as `engine=`";
             return Err(Error::Invalid(text.into()));
@@ -68,7 +68,7 @@ impl NamedRequest {
 impl Drop for NamedRequest {
     fn drop(&mut self) {
         if self.client.leads() {
-            self.client.tell(JointRequest::End(self.name).by(self.client.part));
+            self.client.tell(JointRequest::End(self.name).by(self.client.member));
         }
     }
 }
@@ -174,7 +174,7 @@ impl Lookup {
         let waits_longer = self.is_stream && self.client.goes_by_progress;
         let deadline = if waits_longer { Deadline::after(deadline.timeout * 2) } else { deadline };
         let (connection, part) = (self.client.connection(deadline).await?, self.client.part);
-        let request = JointRequest::Take { step, is_replica: self.client.is_replica }.by(part);
+        let request = JointRequest::Take { step, is_replica: self.client.is_replica }.by(self.client.member);
         // The first rank gets what has arrived just before its deadline, so the node must wait until the very end of ours.
         let call = connection.call(
             request,
@@ -218,7 +218,7 @@ impl Owed<'_> {
     }
 
     fn request(&self, step: Step, outcome: Result<Found>) -> Request {
-        JointRequest::Share(step, outcome.map(Box::new)).by(self.0.part)
+        JointRequest::Share(step, outcome.map(Box::new)).by(self.0.member)
     }
 }
 

@@ -28,7 +28,7 @@ impl UnsentSearch {
 
     pub(crate) async fn send(self, client: &Client) -> Result<(Arc<Connection>, Response)> {
         let (Self { search, keys }, part, deadline) = (self, client.part, client.deadline());
-        let (connection, is_alone) = (client.connection(deadline).await?, client.is_alone());
+        let (connection, is_alone) = (client.connection(deadline).await?, client.counts_alone());
         let call = |request| connection.call(request, Effect::Reads, deadline);
         let response = if keys.len() < LONG_KEYS {
             call(search.by(part.stored_keys(&keys)?.into(), part, is_alone)).await?

@@ -50,8 +50,8 @@ class Context:
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
         self._name, self._writes = session, writes and not layer.is_replica
         # The first rank's turn then finds the blocks, and the stream by keys follows that.
-        self._follows_turn = writes and layer.is_replica and layer.has_other_ranks
-        if request is None and layer.has_other_ranks:
+        self._follows_turn = writes and layer.is_replica
+        if request is None and layer.shares_lookups:
             raise ValueError("several ranks must name their request")
         self._request = Request(request)
         # The way to a state may lead through another version of the prefix, which is not used.
@@ -173,7 +173,7 @@ class Context:
         """All of the checkpoint with these keys, which follows so many blocks of the last stream."""
         for wanted in self._ways_to(position, keys, may_be_state):
             # A rank that has only counted an absent one must not be waited for.
-            if self._layer.has_other_ranks and not self._has_all(wanted):
+            if self._layer.shares_lookups and not self._has_all(wanted):
                 continue
             found = self._look(partial(self._gather, wanted), self._checkpoints)
             if found and len(found) == len(wanted):

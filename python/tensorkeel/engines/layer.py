@@ -71,8 +71,10 @@ class Layer:
         """How many calls the node has refused, or answered only in part, to save time."""
         self.has_other_ranks = ranks > 1
         """Whether each write waits for the same write of other workers."""
+        self.shares_lookups = bool(engine)
+        """Whether other workers make the same lookups. Only then is their ``engine`` named."""
         self.is_replica = replica
-        """Whether an earlier worker has the same KV heads, and so the same rank. That one writes."""
+        """Whether an earlier worker has the same KV heads, and so the same rank. That one looks."""
         # An adapter's namespace names the number of ranks, and routers must see keys as they are.
         self._part: dict[str, Any] = {"rank": rank, "ranks": ranks, "engine": engine, "any_ranks": True}
         self._part["replica"] = replica

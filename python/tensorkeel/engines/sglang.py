@@ -226,7 +226,7 @@ class TensorkeelStorage(HiCacheStorage):
         self._part = part = ranks.part_of(own, members, pool.page_size * pool.size_per_token)
         self._layer.close()
         self._layer = Layer.from_options(
-            self._options, rank=part.rank, ranks=part.ranks, engine=members[0].name
+            self._options, rank=part.rank, ranks=part.ranks, engine=members[0].name if part.ranks > 1 else ""
         )
 
     def _attempt(self, call: Callable[[tk.Cache], T]) -> T | None:

@@ -129,10 +129,10 @@ impl Part {
         Ok(Self { rank, ranks, tags_keys: ranks > 1, ..Self::WHOLE })
     }
 
-    /// The same in this `engine`. An only rank needs none.
+    /// The same in this `engine`.
     #[must_use]
     pub fn of_engine(self, engine: EngineId) -> Self {
-        if self == Self::WHOLE { self } else { Self { engine, ..self } }
+        Self { engine, ..self }
     }
 
     /// Whose rank it is.

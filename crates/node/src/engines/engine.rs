@@ -212,11 +212,15 @@ impl Engine {
     /// Pins `weak`, up to the first chunk that has left memory or has been found rotten.
     pub(crate) fn pin_again(&self, WeakView { view, chunks, guards }: &WeakView) -> Result<View> {
         let chunks = Vec::from_iter(chunks.iter().map_while(|it| it.upgrade().filter(|it| !it.is_damaged())));
-        let (spans, bytes) =
-            (view.spans[..chunks.len()].to_vec(), chunks.iter().map(|it| u64::from(it.bytes())).sum());
+        let guards = Vec::from_iter(guards.iter().map(Weak::upgrade));
+        // The node's check counts for as long as the view that it was made for.
+        let is_held = guards.iter().all(Option::is_some);
+        let spans =
+            view.spans[..chunks.len()].iter().map(|it| Span { is_checked: it.is_checked && is_held, ..*it });
+        let (spans, bytes) = (Vec::from_iter(spans), chunks.iter().map(|it| u64::from(it.bytes())).sum());
         let pin = match chunks.is_empty() {
             true => PinId::NONE,
-            false => self.pin_chunks(chunks, Vec::from_iter(guards.iter().map(Weak::upgrade)), bytes)?,
+            false => self.pin_chunks(chunks, guards, bytes)?,
         };
         let gone: u32 = view.spans[spans.len()..].iter().map(|span| span.blocks).sum();
         let found = View { pin, spans, bytes, ..*view };

@@ -291,12 +291,14 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             self._namespace_for = layout.namespaces(config, self._kv_cache_config, views, None, processor)
             namespace = self._namespace_for(self._first_weights)
         pages = Pages(views)
+        own = members[rank % len(members)]
+        alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
         layer = Layer.from_options(
             transfer.kv_connector_extra_config,
             rank=part.rank,
             ranks=part.ranks,
-            engine=members[0].name,
-            replica=rank % self._kv_cache_config.kv_tp_replicas > 0,
+            engine=members[0].name if part.ranks > 1 or len(alike) > 1 else "",
+            replica=own.name != alike[0],
         )
         if weights:
             logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
@@ -306,11 +308,11 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
                 "shared cache until it restarts"
             )
             layer.close()
-        writes = transfer.is_kv_producer
-        own = members[rank % len(members)]
-        alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
         replicas = f"{namespace} {part.rank}" if self._kv_cache_config.kv_tp_replicas > 1 else None
         peers = Peers(alike[0], (alike.index(own.name), len(alike)), replicas)
+        # The first worker with these heads may be on another host.
+        has_first = rank % self._kv_cache_config.kv_tp_replicas <= alike.index(own.name)
+        writes = transfer.is_kv_producer and has_first
         self._worker = Worker(
             layer,
             namespace,

@@ -59,7 +59,7 @@ class Finder:
         # Opening a session would fence off the engine that is still writing it, so that comes second.
         if order.handed_over:
             awaited = self._await_prefill(order, ended)
-            if self._layer.has_other_ranks:
+            if self._layer.shares_lookups:
                 # The two may have different versions, and ranks would not all choose the same.
                 # What is pinned in vain would take the quota that the second needs.
                 awaited = Joined()
