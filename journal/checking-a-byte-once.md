@@ -26,7 +26,9 @@ With chunks of 32 MiB and default settings, at 6.4 GB (`--blocks 3050`), in six 
 | at home, all loaded | 0.08 | 236 to 436 | 90 ms |
 | on a new host | 0.38, 0.37 | 721 to 1,078 | 280 ms, 0.38 s/GB |
 
-**The waits miss their goals here, and were not measured on a quiet machine.** The processor time of a loaded turn at home would take eight free cores 65 ms, and that of a fetch 230.
+At a load average of 42, three turns each took 11 to 19, 140 to 206 and 402 to 463 ms, the last at 0.41 s/GB.
+
+**The waits miss their goals here, and were not measured on a quiet machine.** The processor time of a loaded turn at home would take eight free cores 65 to 80 ms, and that of a fetch 230 to 265.
 With `processors = 4`, the former default on eight cores, the fetch took 811 to 971 ms, so this machine showed no gain from using all eight. A quieter one had, before these changes: 300 ms against 374.
 
 ## Checking on load
