@@ -15,7 +15,10 @@ const LIMIT: Option<FetchLimit> = Some(FetchLimit::fixed(Duration::from_secs(10)
 const NOTHING: Option<FetchLimit> = Some(FetchLimit::fixed(Duration::ZERO));
 
 async fn slow_links() -> Result<Fixture> {
-    Fixture::without_spares(ClusterOptions { link_bytes_per_s: Some(256 << 10), ..options(3) }).await
+    // Four large blocks are one chunk, as on a real link.
+    let node_args = vec!["--chunk-size=4MiB".into()];
+    Fixture::without_spares(ClusterOptions { link_bytes_per_s: Some(256 << 10), node_args, ..options(3) })
+        .await
 }
 
 fn keys() -> Vec<Key> {
