@@ -4,6 +4,7 @@
 //! ends with that, so it neither relies on other puts nor is relied on.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::{Attachment, Put, Rank};
@@ -20,6 +21,9 @@ use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
 use crate::store::Need;
 
+/// A shorter wait says nothing of a shard, so a put that has less time fails rather than passes a rival over.
+const LEAST_SILENCE: Duration = Duration::from_millis(250);
+
 /// Consecutive blocks of one call. Those that are stored together have no key that is repeated, or that is in memory here.
 pub(super) struct Piece<'a> {
     pub(super) namespace: &'a Namespace,
@@ -31,6 +35,16 @@ pub(super) struct Piece<'a> {
 impl Piece<'_> {
     pub(super) fn first_key(&self) -> KeyId {
         KeyId::of(self.namespace, self.blocks[0].key.as_bytes())
+    }
+
+    /// The earliest end of a wait for a shard that begins now.
+    pub(super) fn least_wait(&self) -> Instant {
+        self.deadline.min(Instant::now() + LEAST_SILENCE)
+    }
+
+    /// It must then store nothing, since it may have been cut short in its search for a rival.
+    pub(super) fn is_overdue(&self) -> bool {
+        Instant::now() >= self.deadline
     }
 }
 
@@ -198,10 +212,7 @@ impl Prefixes {
                 let lens = Vec::from_iter(blocks.iter().map(|block| block.len));
                 let mut draft =
                     self.store.memory().reserve(&lens, Need::of_call(None, piece.deadline)).await?;
-                draft
-                    .blocks_mut()
-                    .zip(part)
-                    .for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at - start)));
+                draft.copy_from(chunk, part.start - start..part.end - start);
                 slice.push(self.store.memory().seal(draft, piece.namespace, blocks).await?);
             }
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::{KeyHash, KeyId, Namespace, NodeId, Result, SessionId, Version};
 use tensorkeel_protocol::state::Fingerprint;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::Prefixes;
 use super::key_index::LANDING_TIME;
@@ -92,7 +92,7 @@ impl Prefixes {
         let _in_use = self.sessions.in_use(chain);
         let (mut until, mut pause) = (None, FIRST_PAUSE);
         loop {
-            if self.sessions.list_unless_silent(chain, piece.deadline).await {
+            if self.sessions.list_unless_silent(chain, piece.least_wait(), piece.deadline).await {
                 if self.sessions.attachment_of(chain).is_some() {
                     return Ok(None);
                 } else if self.lists_first_key(chain, piece)
@@ -102,10 +102,10 @@ impl Prefixes {
                 }
             }
             let next = Instant::now() + pause;
-            if !is_landing || next > *until.get_or_insert(piece.deadline.min(next + LANDING_TIME)) {
+            if !is_landing || piece.is_overdue() || next > *until.get_or_insert(next + LANDING_TIME) {
                 return Ok(None);
             }
-            sleep(pause).await;
+            sleep_until(next.min(piece.deadline)).await;
             pause *= 2;
         }
     }

@@ -59,10 +59,12 @@ impl<'a> Storing<'a> {
                 if let Some(winners) = prefixes.announce_first(piece, chain, WORD_TIMEOUT).await? {
                     return Ok(Some(winners));
                 }
-                let outcome = sessions.extend_chain(chain, self.new, self.until()).await;
-                if self.unless_silent(outcome)? == Some(true) {
-                    self.note_stored(chain, chunks).await;
-                    return Ok(None);
+                if self.may_go_on() {
+                    let outcome = sessions.extend_chain(chain, self.new, self.until()).await;
+                    if self.unless_silent(outcome)? == Some(true) {
+                        self.note_stored(chain, chunks).await;
+                        return Ok(None);
+                    }
                 }
             }
         }
@@ -219,13 +221,15 @@ impl<'a> Storing<'a> {
 
     /// A host that hears nobody would only meet more silence.
     fn may_go_on(&self) -> bool {
-        self.silences == 0 || self.silences < PATIENCE.len() && !self.prefixes.directory.hears_nobody()
+        let has_hope = || self.silences < PATIENCE.len() && !self.prefixes.directory.hears_nobody();
+        !self.piece.is_overdue() && (self.silences == 0 || has_hope())
     }
 
     /// The end of a try, which leaves time for another.
     fn until(&self) -> Instant {
         let now = Instant::now();
-        now + PATIENCE[self.silences].min(self.piece.deadline.saturating_duration_since(now) / 2)
+        let half = self.piece.deadline.saturating_duration_since(now) / 2;
+        self.piece.least_wait().max(now + PATIENCE[self.silences].min(half))
     }
 
     fn chain(&self, head: KeyId) -> SessionId {

@@ -158,8 +158,16 @@ impl Sessions {
     }
 
     /// Brings the copy of `chain` up to date, or makes one. Returns whether its shard has listed it.
-    pub(crate) async fn list_unless_silent(&self, chain: &SessionId, deadline: Instant) -> bool {
-        let reply = self.unless_silent(chain, deadline, |until| self.read_reply(chain, true, until)).await;
+    ///
+    /// A shard that is not known to be down is waited for until `least`, if not longer.
+    pub(crate) async fn list_unless_silent(
+        &self,
+        chain: &SessionId,
+        least: Instant,
+        deadline: Instant,
+    ) -> bool {
+        let reply =
+            self.unless_silent(chain, deadline, |until| self.read_reply(chain, true, least.max(until))).await;
         reply.is_some_and(|reply| reply.session.is_some())
     }
 

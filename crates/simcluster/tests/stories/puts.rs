@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_client::{Key, Version};
-use tensorkeel_simcluster::{NAMESPACE, Shape, Sim, block, blocks, key, story, story_with_seeds};
+use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, blocks, key, story, story_with_seeds};
 use tokio::time::{Instant, sleep};
 
 use crate::attachments::number_owned_by;
@@ -54,6 +54,28 @@ fn a_turn_at_home_sends_as_few_messages_for_a_thousand_keys_as_for_ten() {
             let messages = messages_a_turn(&sim, new).await?;
             // A lookup, a word and a commit make eight. After a pause the first key is looked up too, for named sessions.
             assert!(messages <= 10, "{messages} messages for {new} keys");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_runs_out_of_time_stores_no_second_version() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
+        let hosts = [0, 1, 2, 3, 4];
+        sim.harm_links(&hosts, &hosts, LinkFault::Slow(Duration::from_millis(1)));
+        for number in 0..24 {
+            let first = put_own(&sim, 0, number..number + 1).await?;
+            sim.rest(1).await;
+
+            let hurried = sim.cache(1).with_timeout(Duration::from_millis(1 + number));
+            let second = match hurried.put(vec![block(number, 25)]).await {
+                Ok(versions) => versions,
+                Err(_) => put_own(&sim, 1, number..number + 1).await?,
+            };
+
+            assert_eq!(second, first, "with {} ms", 1 + number);
         }
         Ok(())
     });
