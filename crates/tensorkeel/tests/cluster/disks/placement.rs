@@ -87,7 +87,8 @@ async fn the_fragments_of_a_dead_host_that_owned_no_shard_are_made_again() -> Re
     for host in 0..4 {
         append(&cluster, host, &format!("agent-{host}"), host as u32..host as u32 + 1).await?;
     }
-    assert!(fragments_on(&cluster, late).await? > 0);
+    // The writers may have begun before they heard of it.
+    eventually("it has fragments", async || Ok(fragments_on(&cluster, late).await? > 0)).await?;
 
     cluster.kill(late).await?;
 
