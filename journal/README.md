@@ -24,15 +24,13 @@ Decisions: [one store](one-store.md), [the allocator](arena-allocator.md), [slab
 
 ## Disks
 
-Decisions: [the disk tier](disk-tier.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [a holder at a real host's counts](no-stalls.md), [drives that have turned over](aging-drives.md), [reading small fragments](reading-small-fragments.md), [small chunks](small-chunks-on-disk.md), [what drives add to a turn](what-drives-add-to-a-turn.md), [drains and repairs](moving-fragments-in-packs.md).
+Decisions: [the disk tier](disk-tier.md), [large chunks](large-chunks.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [a holder at a real host's counts](no-stalls.md), [drives that have turned over](aging-drives.md), [reading small fragments](reading-small-fragments.md), [small chunks](small-chunks-on-disk.md), [what drives add to a turn](what-drives-add-to-a-turn.md), [drains and repairs](moving-fragments-in-packs.md).
 
 **What its bugs taught.** Repair that news sets off [misses what it does not hear of](bugs/repair-may-miss-a-chunk.md). One loop that compares files with a record replaced three algorithms. Judge a drive by [the calls that have not returned](bugs/hung-drive.md). Whatever is written before it is listed [needs its own reason to stay](bugs/rewinds-copy-is-lost.md).
 
 ## Engines
 
-Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [vLLM's releases and labels](following-vllm.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
-Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
-Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [waiting by progress](waiting-by-progress.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
+Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [waiting by progress](waiting-by-progress.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [vLLM's releases and labels](following-vllm.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
 
 **What its bugs taught.** Right bytes give wrong tokens if their name leaves something out, such as [the device](bugs/other-gpu-shares-the-namespace.md) or [a reload](bugs/reloaded-weights-poison-the-cache.md). Where identity is unknown, [refuse](bugs/unnamed-engines-mix-their-parts.md), also [a rank's](bugs/lmcache-servers-mix-ranks.md).
 
