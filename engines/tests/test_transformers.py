@@ -166,13 +166,13 @@ def test_a_free_removes_the_checkpoints_of_its_session(cluster, hybrids):
     until(lambda: cache.prefix_len(keys) == 0)
 
 
-def test_control_an_altered_checkpoint_gives_other_tokens(cluster, hybrids):
-    tokens, cache = prompt("altered", 200), cluster.connect(2).cache(hybrids[0].namespace)
+def test_control_an_altered_checkpoint_gives_other_tokens(hybrids):
+    tokens = prompt("altered", 200)
     turn = hybrids[0].restore("chat", tokens)
     expected = generate(hybrids[0].model, tokens, turn.cache)
     keys = turn._checkpoint_keys(6)
-    # The first version of a key wins.
-    cache.put(*altered([SimpleNamespace(key=k, data=b) for k, b in zip(keys, turn._checkpoint, strict=True)]))
+    blocks = [SimpleNamespace(key=k, data=b) for k, b in zip(keys, turn._checkpoint, strict=True)]
+    _, turn._checkpoint = altered(blocks)
     turn.save(expected)
 
     wrong, cached, _ = take_turn(hybrids[1], tokens)
