@@ -30,6 +30,15 @@ Hosts with different sizes give no wrong answer. Equal blocks then make differen
 
 ## What it costs
 
+The first 40 s of `turns-capped`, on a quiet machine, with seeds 7101 to 7103 and a release build in 16 units. Its links make the default 16 MiB.
+
+| `chunk_size` | `tail_ms` | `p50_ms` | messages a turn | the nodes' ms a turn |
+|---|---|---|---|---|
+| 4 MiB | 520, 551, 419 | 15.7, 16.3, 17.3 | 29, 28, 29 | 41, 43, 44 |
+| 16 MiB | 490, 550, 477 | 15.6, 17.5, 18.1 | 26, 25, 26 | 35, 42, 42 |
+
+The mean tail is 2% longer, and the worst pair 14%. `hybrid`, and the count of fragments on full drives, were not measured.
+
 - A turn's ten new blocks of 2 MiB are one chunk, so one lane fetches them where five did, and a stream's first block comes with all of its chunk.
 - A rotten block loses its whole chunk.
 - A header can have 56 KiB. A count by keys reads as much of it as the chunk's number of blocks suggests.

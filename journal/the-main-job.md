@@ -6,7 +6,8 @@
 `agents` scales the cores with the bytes and keeps the defaults. At 98f251a8 an independent tester (a model) measured 46 s for it, and half of its turns failed.
 Nothing said whom a slow turn had waited for.
 
-**The goal for `agents` is 1.5 s with nothing failed or missed. It is missed by far: 18.6 s with sessions and 16.8 s by keys.**
+**The goal for `agents` is 1.5 s with nothing failed or missed. It is missed by far: 10 to 34 s with sessions, and 25 to 39 s by keys.**
+[The runs at a37786c4](#at-a37786c4) come last, and overturn what the earlier ones suggested about standby copies.
 
 ## The runs
 
@@ -91,7 +92,7 @@ These are means of the hosts up to the 90%. A host of `agents` has two cores, an
 ## Why the last are last
 
 - **`agents` waits behind its own sessions.** 87% of the tail is the queue behind earlier turns, which take 1.7 s each where a session has one every 0.75 s. The slowest have twice the median's context.
-- **Standby copies cost a factor of five to seven,** in both pairs. They are capped at 200 MB/s, yet add 60% to the nodes' time, more than double the messages, and come with 14 to 87 times the misses.
+- **Standby copies seemed to cost a factor of five to seven,** in both pairs. They are capped at 200 MB/s, yet add 60% to the nodes' time, more than double the messages, and come with 14 to 87 times the misses.
   Why is not traced. Waits for memory rise with them, in C from about none to 0.4 s, so evicting them is a lead.
 - **Without them the cores are short in bursts.** The engine and the kernel take 0.7 of a host's two cores, and the node 0.5. A median turn is 70% the ranks' check.
   Eight ranks then share the cores with two lanes of a fetch and with the control thread, which waits for a core 18% of the time. Payloads cost about 0.47 s/GB at both ends together.
@@ -100,8 +101,58 @@ These are means of the hosts up to the 90%. A host of `agents` has two cores, an
 - **`estuary` fills this machine, and its figure is partly the replayer's.** A call takes about 2 s while its node records milliseconds, so it waits outside the nodes.
   The replayer's 16 threads now also make every key and check every block, which probably explains the rise of the median since 98f251a8. Only separate machines can score it.
 
-What stands in the way, in order: standby copies on busy hosts, admission of turns that lack little, and the cost of a check.
+What then seemed to stand in the way: standby copies on busy hosts, admission of turns that lack little, and the cost of a check.
 No mend was tried. A profile of `agents-small` on a busy machine showed iterators that `ci` does not inline, so repeat this with `release` before trusting the costs of a byte.
+
+## At a37786c4
+
+These have plain puts, and [a release build in 16 units](release-in-16-units.patch). Each is one run on the quiet machine, with defaults. None had a wrong block.
+
+| workload | seed | `tail_ms` | limit | `p50_ms` | failed of about 1,930 | missed blocks | messages a turn | the nodes' ms a turn |
+|---|---|---|---|---|---|---|---|---|
+| `agents` | 1 | 31,590 | 424 | 308 | 37 | 113,464 | 95 | 170 |
+| | 2 | 9,628 | 409 | 171 | 0 | 13,323 | 66 | 137 |
+| | 3 | 34,456 | 420 | 455 | 62 | 82,032 | 86 | 152 |
+| by keys | 1 | 39,124 | 268 | 1,191 | 0 | 689,653 | 139 | 237 |
+| | 2 | 25,301 | 243 | 854 | 0 | 245,695 | 90 | 206 |
+| | 3 | 25,869 | 248 | 534 | 0 | 251,380 | 76 | 176 |
+
+`harbor --hosts 50` by keys with disks, in two runs, had tails of 8.3 and 9.1 ms, 18 messages and 1.9 to 2.1 ms of the nodes a turn, and no miss. At 98f251a8 it had 19 ms, 50 messages and 3.0 ms.
+
+| the median runs, in ms | | wait | queue | open | resolve | check | append | retry | recompute |
+|---|---|---|---|---|---|---|---|---|---|
+| `agents`, seed 1 | median | 309 | 22 | 10 | 18 | 216 | 41 | 0 | 0 |
+| | slowest 1% | 31,589 | 24,081 | 8 | 1,161 | 104 | 785 | 3,162 | 2,285 |
+| | half | 30,045 | 28,948 | 2 | 292 | 86 | 12 | 0 | 50 |
+| | 90% and last | 35,890 | 29,978 | 32 | 4,082 | 619 | 5,361 | 17,253 | 9,188 |
+| by keys, seed 3 | median | 534 | 4 | 0 | 116 | 343 | 60 | 0 | 9 |
+| | slowest 1% | 25,868 | 38 | 0 | 10,043 | 710 | 8,573 | 0 | 6,502 |
+| | half | 12,313 | 2 | 0 | 7,074 | 477 | 1,351 | 0 | 2,752 |
+| | 90% and last | 31,334 | 4 | 0 | 16,254 | 1,035 | 8,099 | 0 | 6,528 |
+
+| | processors busy | node's cores: control; payload | control waits for a core | sending | the slowest 1% waited in the node, ms |
+|---|---|---|---|---|---|
+| `agents`, seed 1 | 49% | 0.08; 0.41 | 16% | 6% | memory 3,254, sources 920, admission 605, processor 104, owners 10 |
+| by keys, seed 3 | 68% | 0.12; 0.50 | 35% | 6% | admission 11,583, sources 6,234, peers 172, processor 150, owners 143 |
+
+**The job is unstable, so one run shows little.** These are all seed 1, built alike from 18e5c3f7, which is a few commits earlier.
+
+| | `tail_ms` | failed | missed blocks |
+|---|---|---|---|
+| defaults | 3,493 | 0 | 0 |
+| `--spare-rate=20MB` | 30,039 | 10 | 43,344 |
+| `--spare-copies=never` | 4,356 | 0 | 2,059 |
+| that, and `--packing=never` | 7,250 | 0 | 18,143 |
+| by keys, `--spare-copies=never` | 21,136 | 0 | 189,793 |
+
+So blaming standby copies was a wrong guess, or at least no full one: the best run had them. Whether the commits in between explain 3.5 s against 31.6 was not tested.
+The tail goes with the misses. In the bad runs with sessions the hosts are half idle, and the slowest turns wait for memory. By keys they wait for admission, although their hosts have held nearly all of their blocks.
+
+**What stands in the way** is then the rules for memory, and not the cost of a byte: a session is up to half of a host's memory here, and those rules were tuned on far smaller ones.
+That is inferred. Nobody has traced the first miss of a run, and that is the next step. Even the run without a miss took 3.5 s.
+
+**The build.** With one unit, `cargo build --release -p tensorkeel` had not ended after 18 minutes on 32 cores. With 16 it takes 180 to 200 s.
+That patch is not applied, since what it costs a turn is unmeasured, and [an earlier trial](cost-of-a-turn.md) gave one unit with LTO 14% of the nodes' time.
 
 ## Separate machines, at 98f251a8
 
