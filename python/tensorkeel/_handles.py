@@ -111,6 +111,11 @@ class TurnHandle:
         return self._native.fell_back
 
     @property
+    def has_branched(self) -> bool:
+        """Whether its blocks are put for the session, since that lists another conversation."""
+        return self._native.has_branched
+
+    @property
     def unsaved(self) -> int:
         """How many blocks it has gone on without, because it had fallen back and could not put them either.
 

@@ -15,13 +15,25 @@ from tensorkeel.watch import Watch
 class Cache(CacheHandle):
     """The caches of one namespace."""
 
-    def turn(self, name: str, *, timeout: float | None = None) -> Turn:
+    def turn(
+        self,
+        name: str,
+        *,
+        # This keeps sub-agents under one name from erasing each other's blocks. Off because an append then
+        # removes nothing. Use it where others choose the name, as the adapters do (journal/branches.md).
+        branches: bool = False,
+        timeout: float | None = None,
+    ) -> Turn:
         """Begins a turn of the session, which it opens.
 
         If the session's shard has no quorum, or has been silent for a second, the turn goes on by its keys
         instead of failing. `Turn.fell_back` says so. No other call does that.
+
+        With ``branches``, several conversations may share the name. An append then removes none of their
+        blocks and never raises `Moved`. Those that the session does not list are found by their keys, and
+        freed with it. `Turn.has_branched` says whether this turn's are among them.
         """
-        return Turn(self._native.turn(name, timeout).wait())
+        return Turn(self._native.turn(name, branches, timeout).wait())
 
     def open(self, name: str, *, timeout: float | None = None) -> Session:
         """Creates the session, or brings it to this host. Earlier handles, on any host, are superseded."""

@@ -45,6 +45,8 @@ pub struct Client {
     is_apart: bool,
     /// So many of the last blocks of each append are state.
     pub(crate) state: u32,
+    /// Its appends leave other conversations their blocks.
+    pub(crate) branches: bool,
     /// When it hashes what it is given.
     pub(crate) checking: Checking,
 }
@@ -96,6 +98,7 @@ impl Client {
             request: None,
             is_apart: false,
             state: 0,
+            branches: false,
             checking: Checking::Upfront,
         })
     }
@@ -192,6 +195,10 @@ impl Client {
 
     pub(crate) fn with_state(&self, state: u32) -> Self {
         Self { state, ..self.clone() }
+    }
+
+    pub(crate) fn branching(&self) -> Self {
+        Self { branches: true, ..self.clone() }
     }
 
     /// Checks that an append of so many `blocks` has all of its state.

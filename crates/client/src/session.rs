@@ -307,6 +307,7 @@ impl Session {
                 handle,
                 at,
                 truncate,
+                branches: self.client.branches,
                 new,
                 state: self.client.state,
                 wants_report: true,

@@ -14,6 +14,11 @@ use crate::copies::{Role, SessionCopy};
 /// A chain is extended only while it has this many blocks in use for each one that is not.
 const LIVE_PER_DEAD: u32 = 4;
 
+/// Whether a conversation that has `live` blocks may take the place of one that has `dead` others.
+pub fn is_short_rewind(dead: u32, live: u32) -> bool {
+    dead.saturating_mul(LIVE_PER_DEAD) <= live
+}
+
 /// What a put can do with the chain that its blocks follow, as its node knows that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Predecessor {
@@ -32,7 +37,7 @@ impl Predecessor {
     pub fn of<B>(copy: &SessionCopy<B>, live: u32, first_key: KeyHash) -> Self {
         match copy.role() {
             _ if copy.chunks().iter().any(|held| held.chunk.first_key == first_key) => Self::Rival,
-            _ if copy.handle().len.saturating_sub(live).saturating_mul(LIVE_PER_DEAD) > live => Self::Passed,
+            _ if !is_short_rewind(copy.handle().len.saturating_sub(live), live) => Self::Passed,
             Role::Home => Self::Home,
             _ => Self::Away,
         }

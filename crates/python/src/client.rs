@@ -110,9 +110,11 @@ impl Cache {
         Ok(Call::new(async move { cache.open(&name).await.map(Session::new) }))
     }
 
-    fn turn(&self, name: String, timeout: Timeout) -> PyResult<Call> {
+    fn turn(&self, name: String, branches: bool, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
-        Ok(Call::new(async move { cache.turn(&name).await.map(Turn::new) }))
+        let begin =
+            move |turn: tensorkeel_client::Turn| Turn::new(if branches { turn.branching() } else { turn });
+        Ok(Call::new(async move { cache.turn(&name).await.map(begin) }))
     }
 
     fn read(&self, name: String, verify: Option<bool>, timeout: Timeout) -> PyResult<Call> {

@@ -34,6 +34,11 @@ impl Turn {
     }
 
     #[getter]
+    fn has_branched(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.has_branched())
+    }
+
+    #[getter]
     fn unsaved(&self) -> PyResult<u32> {
         Ok(self.0.get()?.unsaved())
     }

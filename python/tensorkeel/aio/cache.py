@@ -16,9 +16,9 @@ from tensorkeel.blocks import Blocks
 class Cache(CacheHandle):
     """See `tensorkeel.Cache`."""
 
-    async def turn(self, name: str, *, timeout: float | None = None) -> Turn:
+    async def turn(self, name: str, *, branches: bool = False, timeout: float | None = None) -> Turn:
         """See `tensorkeel.Cache.turn`."""
-        return Turn(await complete(self._native.turn(name, timeout)))
+        return Turn(await complete(self._native.turn(name, branches, timeout)))
 
     async def open(self, name: str, *, timeout: float | None = None) -> Session:
         """See `tensorkeel.Cache.open`."""

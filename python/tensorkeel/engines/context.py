@@ -211,7 +211,7 @@ class Context:
 
     def _open(self, cache: tk.Cache) -> tk.Turn | None:
         try:
-            return self._limited(cache).turn(str(self._name), timeout=self._layer.timeout)
+            return self._limited(cache).turn(str(self._name), branches=True, timeout=self._layer.timeout)
         except ValueError:
             self._name = None
             return None

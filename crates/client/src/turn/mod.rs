@@ -93,6 +93,7 @@ struct State {
     /// `None` once the turn has fallen back.
     session: Option<Session>,
     has_diverged: bool,
+    has_branched: bool,
     unsaved: u32,
     /// The blocks that were found by their keys, and from where on. The session gets them with its next append.
     by_keys: Option<(u32, Vec<Blocks>)>,
@@ -177,6 +178,22 @@ impl Turn {
             cache: Cache::new(self.cache.client.with_state(blocks), self.id.namespace.clone()),
             ..self.clone()
         }
+    }
+
+    // This keeps sub-agents under one name from erasing each other's blocks. Off because an append then removes
+    // nothing. Use it where others choose the name, as the adapters do (journal/branches.md).
+    /// The same turn, for a name that several conversations may share. Its appends remove none of their blocks.
+    ///
+    /// What an append replaces stays as a *branch*, which is found by its keys and freed with the session. If that would
+    /// be much, or another turn has opened the session since, [the new blocks are the branch](Self::has_branched).
+    #[must_use]
+    pub fn branching(&self) -> Self {
+        self.with_client(self.cache.client.branching())
+    }
+
+    /// Whether its blocks are put for the session, since that lists another conversation.
+    pub fn has_branched(&self) -> bool {
+        self.state.lock().has_branched
     }
 
     fn with_client(&self, client: Client) -> Self {
@@ -308,7 +325,14 @@ impl Turn {
         let end = blocks.last().map(|(key, _)| (at.saturating_add(blocks.len() as u32), key.clone()));
         let call = self.for_one_call();
         let appended = match call.session() {
-            Some(session) => call.append_to(&session, at, &blocks).await?,
+            Some(_) if self.has_branched() => Some(Box::pin(call.branch(at, &blocks)).await?),
+            Some(session) => match call.append_to(&session, at, &blocks).await {
+                Err(Error::Conflict(_) | Error::Moved(_)) if self.cache.client.branches => {
+                    self.state.lock().has_branched = true;
+                    Some(Box::pin(call.branch(at, &blocks)).await?)
+                }
+                outcome => outcome?,
+            },
             None => None,
         };
         let versions = match appended {
@@ -484,6 +508,15 @@ impl Turn {
                 Ok((Key::new(block.key())?, batch.unchecked_bytes(at).expect("it is there")))
             })
             .collect()
+    }
+
+    async fn branch(&self, at: u32, blocks: &[(Key, Bytes)]) -> Result<Vec<Version>> {
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let after = self.state.lock().end.clone().filter(|(end, _)| *end == at).map(|(_, key)| key);
+        let attachment = Attachment { session: self.id.clone(), was_opened: true };
+        self.cache.put_with(after, blocks.to_vec(), Some(attachment)).await
     }
 
     async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {

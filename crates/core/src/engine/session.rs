@@ -165,6 +165,8 @@ pub struct Append {
     pub at: u32,
     /// Drop whatever stands from `at` on. Otherwise it must equal the new blocks.
     pub truncate: bool,
+    /// What that drops stays as a branch of the session. If it is much, this is refused as a conflict instead.
+    pub branches: bool,
     /// May be empty.
     pub new: NewBlocks,
     /// So many of the last of them are a hybrid model's state, or all if they are fewer.

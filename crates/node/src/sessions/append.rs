@@ -29,11 +29,19 @@ impl Sessions {
         append: Append,
         deadline: Instant,
     ) -> Result<(Handle, Option<Milestone>)> {
-        let Append { session, handle, at, truncate, new, state, wants_report, call } = append;
+        let Append { session, handle, at, truncate, branches, new, state, wants_report, call } = append;
         let report = wants_report.then(|| engine.report_fate(call));
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
         let lock = self.lock(&session, deadline).await?;
+        if branches
+            && truncate
+            && self.is_current(&session, &handle)
+            && at < self.current(&session, handle).len
+        {
+            Box::pin(self.make_way(&session, at, at.saturating_add(blocks.saturating_sub(state)), deadline))
+                .await?;
+        }
         let chunks = engine.take_payload(&session.namespace, new, Some(&session), state, deadline).await?;
         let len = self.current(&session, handle).len;
         let beyond = || Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}"));

@@ -5,6 +5,7 @@
 
 mod admission;
 mod append;
+mod branches;
 mod by_key;
 mod census;
 mod chains;

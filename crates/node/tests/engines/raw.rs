@@ -132,6 +132,7 @@ pub(crate) fn append(blocks: Vec<BlockInfo>, payload: Payload) -> Request {
         handle,
         at: 0,
         truncate: false,
+        branches: false,
         new,
     }))
 }

@@ -1,0 +1,88 @@
+//! Several conversations under one session's name.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use tensorkeel_client::{Key, Turn};
+use tensorkeel_simcluster::{Shape, Sim, blocks, key, story};
+
+fn keys(parts: &[Range<u64>]) -> Vec<Key> {
+    parts.iter().cloned().flatten().map(key).collect()
+}
+
+async fn begin(sim: &Sim, host: usize) -> Result<Turn> {
+    Ok(sim.cache(host).turn("agent").await?.branching())
+}
+
+/// Stores whatever `turn` does not find, and says how many blocks it has found.
+async fn finish(turn: &Turn, parts: &[Range<u64>]) -> Result<u32> {
+    let found = turn.resolve(&keys(parts)[..]).await?.len();
+    let all = parts.iter().cloned().flat_map(blocks);
+    turn.append(found, all.skip(found as usize).collect()).await?;
+    Ok(found)
+}
+
+#[test]
+fn conversations_that_take_turns_under_one_name_keep_their_blocks_until_it_is_freed() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        // They share nothing, a little, or nearly all. The first is much the shortest.
+        for shared in [0, 10, 200] {
+            let first = 10_000 * (shared + 1);
+            let context = |agent: u64, turns: u64| {
+                let own = first + 1000 * (agent + 1);
+                [first..first + shared, own..own + turns * [1, 20, 12][agent as usize]]
+            };
+            for (turns, agent) in (1..=4).flat_map(|turns| (0..3).map(move |agent| (turns, agent))) {
+                let turn = begin(&sim, (turns + agent) as usize % 4).await?;
+                let found = finish(&turn, &context(agent, turns)).await?;
+                let expected =
+                    if (turns, agent) == (1, 0) { 0 } else { keys(&context(agent, turns - 1)).len() };
+                assert_eq!(found as usize, expected, "turn {turns} of {agent}, sharing {shared}");
+                sim.rest(1).await;
+            }
+
+            sim.cache(0).free("agent").await?;
+
+            for (host, agent) in (0..4).flat_map(|host| (0..3).map(move |agent| (host, agent))) {
+                let context = context(agent, 4);
+                assert_eq!(sim.cache(host).resolve(keys(&context)).await?.len(), 0);
+                assert_eq!(sim.cache(host).resolve(keys(&context[1..])).await?.len(), 0);
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_that_another_has_superseded_branches() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        finish(&begin(&sim, 0).await?, &[0..5, 5..10]).await?;
+        let (earlier, later) = (begin(&sim, 0).await?, begin(&sim, 1).await?);
+
+        finish(&later, &[0..10, 100..110]).await?;
+        finish(&earlier, &[0..10, 200..210]).await?;
+
+        assert!(earlier.has_branched() && !later.has_branched());
+        for own in [100..110, 200..210] {
+            assert_eq!(begin(&sim, 2).await?.resolve(&keys(&[0..10, own])[..]).await?.len(), 20);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_conversation_that_rewinds_a_little_or_replaces_its_state_stays_in_the_session() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let turn = begin(&sim, 0).await?;
+        turn.with_state(30).append(0, [blocks(0..2), blocks(500..530)].concat()).await?;
+        turn.append(2, blocks(2..40)).await?;
+
+        finish(&begin(&sim, 1).await?, &[0..36, 100..110]).await?;
+
+        assert_eq!(sim.cache(2).read("agent").await?.len(), 46);
+        Ok(())
+    });
+}
