@@ -1,0 +1,25 @@
+# A session's branches
+
+**Problem.** Agents give their own id to sub-agents and side requests. Each request then diverged from the session, and its append cut off the other's blocks.
+With an id, 12 to 18% of tokens were cached, against 94% without one. A request that another had overtaken got `Moved`, and saved nothing.
+
+None of the options was timed. They were judged by what they write and commit.
+
+| option | why not |
+|---|---|
+| Several lists in one record, each with its own state | Moves, spares, marks, holders and the stored form all count blocks in one list |
+| Always put a diverging turn for the session. It needs no code in the node | Most chats rewind a little at each turn, since the reasoning is dropped. The session would stay at its first turn, and routers could move or prefetch nothing |
+| Always replace, and keep the old tail as a chain | Two long conversations then take turns in the list. Each rejoins it whole at every turn, and is written to the drives again |
+| **Replace after a short rewind and keep the tail. Otherwise put** | Chosen |
+
+The limit is the chains' own: at most one dropped block for four that stay. It counts the new blocks too. So a short side request that came first gives the list up to the conversation, once.
+
+The node decides, since only it knows which blocks are a hybrid's state or were lost, and it answers all ranks alike. It refuses before it takes the payload, and the turn then puts.
+The old tail becomes a chain by listing the same chunks, so nothing is copied or written.
+
+## What it costs, and what is not built
+
+- A short rewind takes one more commit, and still waits for both backups. One entry could do both, and would then remove nothing.
+- Dropped reasoning stays until it is evicted, as it does without an id.
+- A move, a prefetch and a pin do not take branches along.
+- Each put of a branch is a chain of its own, so a new host follows them one after another.
