@@ -9,6 +9,8 @@ use std::ops::Range;
 use twox_hash::XxHash3_128;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+#[cfg(target_arch = "x86_64")]
+use crate::shared_pass::SharedPass;
 use crate::{Digest, Version, VersionHasher};
 
 const COUNT: usize = 8;
@@ -52,8 +54,11 @@ impl Leaves {
     }
 }
 
-/// Computes what [`Leaves::of`] gives, piece by piece. Each piece is read twice, so it should fit in a cache.
+/// Computes what [`Leaves::of`] gives, piece by piece. Each piece may be read twice, so it should fit in a cache.
 pub struct LeafHasher {
+    /// Does all the work, for the lengths that allow it.
+    #[cfg(target_arch = "x86_64")]
+    shared: Option<SharedPass<COUNT>>,
     whole: VersionHasher,
     len: usize,
     /// How many bytes have gone into leaves.
@@ -66,11 +71,23 @@ pub struct LeafHasher {
 impl LeafHasher {
     /// For a block of `len` bytes.
     pub fn new(len: usize) -> Self {
-        Self { whole: VersionHasher::default(), len, at: 0, leaf: Default::default(), digests: [[0; _]; _] }
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            shared: SharedPass::new(len).filter(|_| len >= MIN_BLOCK_BYTES),
+            whole: VersionHasher::default(),
+            len,
+            at: 0,
+            leaf: Default::default(),
+            digests: [[0; _]; _],
+        }
     }
 
     /// Adds the block's next bytes. It panics beyond the block's end.
     pub fn update(&mut self, mut bytes: &[u8]) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(shared) = &mut self.shared {
+            return shared.update(bytes);
+        }
         self.whole.update(bytes);
         while self.len >= MIN_BLOCK_BYTES && !bytes.is_empty() {
             let (leaf, hasher) = &mut self.leaf;
@@ -88,9 +105,17 @@ impl LeafHasher {
 
     /// The version of all the bytes, and their leaves, which fit no other version.
     pub fn finish(self, namespace: Digest, key: &[u8]) -> (Version, Option<Leaves>) {
-        let (digests, version) = (self.digests, self.whole.finish_under(namespace, key));
-        let leaves = || Leaves { digests, checksum: checksum(&digests, namespace, key, self.len, version) };
-        (version, (self.leaf.0 == COUNT).then(leaves))
+        let leaves = |digests, version| Leaves {
+            digests,
+            checksum: checksum(&digests, namespace, key, self.len, version),
+        };
+        #[cfg(target_arch = "x86_64")]
+        if let Some((contents, digests)) = self.shared.map(SharedPass::finish) {
+            let version = Version::bind(namespace, key, self.len, contents);
+            return (version, Some(leaves(digests, version)));
+        }
+        let version = self.whole.finish_under(namespace, key);
+        (version, (self.leaf.0 == COUNT).then(|| leaves(self.digests, version)))
     }
 }
 
@@ -137,6 +162,23 @@ mod tests {
 
             prop_assert_eq!(version, Version::under(NAMESPACE, b"key", &bytes));
             prop_assert_eq!(leaves.is_some(), len >= MIN_BLOCK_BYTES);
+            prop_assert_eq!(leaves, Leaves::of(NAMESPACE, b"key", &bytes).1);
+        }
+
+        #[test]
+        fn leaves_of_whole_kib_have_the_librarys_digests(kib in 2..12usize, piece in 1..9000usize, seed: u64) {
+            let word = |at: u64| Digest::of([at, seed].as_bytes()).0;
+            let bytes = Vec::from_iter((0..).flat_map(word).take((COUNT * kib) << 10));
+            let mut hasher = LeafHasher::new(bytes.len());
+            bytes.chunks(piece).for_each(|piece| hasher.update(piece));
+            let (version, leaves) = hasher.finish(NAMESPACE, b"key");
+
+            let of = |bytes: &[u8]| Digest::from(XxHash3_128::oneshot(bytes));
+            prop_assert_eq!(version, Version::bind(NAMESPACE, b"key", bytes.len(), of(&bytes)));
+            prop_assert_eq!(version, Version::under(NAMESPACE, b"key", &bytes));
+            let digests = Vec::from_iter(bytes.chunks(kib << 10).map(|leaf| of(leaf).0));
+            prop_assert_eq!(&leaves.as_ref().unwrap().digests[..], digests);
+            prop_assert!(leaves.as_ref().unwrap().confirm(&bytes, 0..bytes.len()));
             prop_assert_eq!(leaves, Leaves::of(NAMESPACE, b"key", &bytes).1);
         }
 

@@ -20,6 +20,8 @@ mod negotiation;
 pub mod policy;
 mod rate;
 mod shard;
+#[cfg(target_arch = "x86_64")]
+mod shared_pass;
 mod stored;
 mod tenant;
 pub mod weights;

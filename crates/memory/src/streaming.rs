@@ -60,16 +60,43 @@ pub(crate) fn copy_unhashed(to: &mut [u8], from: &[u8]) {
 /// Copies `from` to `to`, which have the same length. Call [`finish`] before another thread may look.
 #[cfg(target_arch = "x86_64")]
 fn copy(to: &mut [u8], from: &[u8]) {
-    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
+    use std::arch::x86_64::{_mm_stream_si128, _mm512_stream_si512};
 
-    // SAFETY: any bytes are a valid `__m128i`.
-    let (head, body, tail) = unsafe { to.align_to_mut::<__m128i>() };
+    /// With a whole line in each store, four times as many bytes can wait while the next step is hashed.
+    #[target_feature(enable = "avx512f")]
+    fn copy_lines(to: &mut [u8], from: &[u8]) {
+        // SAFETY: any bytes are a valid vector, and its place is aligned.
+        unsafe { copy_as(to, from, |to, line| _mm512_stream_si512(to, line)) }
+    }
+
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has that.
+        unsafe { copy_lines(to, from) }
+    } else {
+        // SAFETY: as above, and every x86-64 processor has SSE2.
+        unsafe { copy_as(to, from, |to, vector| _mm_stream_si128(to, vector)) }
+    }
+}
+
+/// Copies with `store` as far as `to` is aligned for it.
+///
+/// # Safety
+///
+/// Any bytes must be a valid `V`.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+unsafe fn copy_as<V>(to: &mut [u8], from: &[u8], store: impl Fn(*mut V, V)) {
+    // SAFETY: the caller says so.
+    let (head, body, tail) = unsafe { to.align_to_mut::<V>() };
     let (from_head, rest) = from.split_at(head.len());
     let (from_body, from_tail) = rest.split_at(size_of_val(body));
     head.copy_from_slice(from_head);
-    for (to, from) in body.iter_mut().zip(from_body.as_chunks::<16>().0) {
-        // SAFETY: `to` is aligned, `from` has 16 bytes, and every x86-64 processor has SSE2.
-        unsafe { _mm_stream_si128(to, _mm_loadu_si128(from.as_ptr().cast())) }
+    // No zipped iterators, which are not inlined here in a build without LTO.
+    let mut at = 0;
+    while at < body.len() {
+        // SAFETY: `from_body` has as many bytes as `body`.
+        store(&mut body[at], unsafe { from_body.as_ptr().cast::<V>().add(at).read_unaligned() });
+        at += 1;
     }
     tail.copy_from_slice(from_tail);
 }
@@ -93,9 +120,9 @@ fn finish() {
 mod tests {
     #[test]
     fn any_length_and_alignment_is_copied_exactly() {
-        let from: Vec<u8> = (1..=200).collect();
-        for (start, len) in (0..17).flat_map(|start| (0..100).map(move |len| (start, len))) {
-            let (mut to, mut expected) = ([0; 128], [0; 128]);
+        let from: Vec<u8> = (1..=255).collect();
+        for (start, len) in (0..65).flat_map(|start| (0..250).map(move |len| (start, len))) {
+            let (mut to, mut expected) = ([0; 320], [0; 320]);
             super::copy(&mut to[start..start + len], &from[3..3 + len]);
             super::finish();
             expected[start..start + len].copy_from_slice(&from[3..3 + len]);
