@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import sys
@@ -71,7 +72,15 @@ class VllmRouter(Router):
             command += ["--kv-event-source", f"{url}=tcp://127.0.0.1:{source.port}"]
             command += ["--kv-event-replay-source", f"{url}=tcp://127.0.0.1:{source.replay_port}"]
             command += ["--kv-event-topic", f"{url}={source.topic}"]
-        super().__init__(command, port, {"PYTHONPATH": ROUTERS})
+        super().__init__(
+            command, port, {"PYTHONPATH": ROUTERS, "RUST_LOG": "info,vllm_router_rs::kv_index=debug"}
+        )
+
+    def batches_applied(self, engine: Server) -> int:
+        """How many of the engine's batches of events its index has taken in. Only its log tells."""
+        log = re.sub(r"\x1b\[[\d;]*m", "", self.log)
+        numbers = re.findall(rf"sequence advanced source=\S*:{engine.port}\b.* seq=(\d+)", log)
+        return int(numbers[-1]) + 1 if numbers else 0
 
 
 class Envoy(Router):

@@ -26,13 +26,13 @@ class Indexer:
     def __init__(self, port):
         self._socket = zmq.Context.instance().socket(zmq.DEALER)
         self._socket.connect(f"tcp://127.0.0.1:{port}")
-        self._next, self._children = 0, {}
+        self.batches, self._children = 0, {}
         self.media = {"GPU": set(), "CPU": set(), "STORAGE": set()}
 
     def catch_up(self):
-        self._socket.send_multipart([b"", self._next.to_bytes(8)])
+        self._socket.send_multipart([b"", self.batches.to_bytes(8)])
         while payload := self._socket.recv_multipart()[-1]:
-            self._next += 1
+            self.batches += 1
             for event in msgspec.msgpack.decode(payload)[1]:
                 self._apply(event)
 
@@ -78,6 +78,9 @@ class Site(NamedTuple):
         def counts():
             return [engine.metric("request_success_total") for engine in self.engines]
 
+        # The router has a subscription of its own, which may lag behind what the test has seen.
+        for engine, indexer in zip(self.engines, self.indexers, strict=True):
+            until(lambda: self.router.batches_applied(engine) >= indexer.batches)  # noqa: B023
         before, reply = counts(), self.router.generate(tokens, session)
         until(lambda: counts() != before)
         return int(counts()[1] != before[1]), reply.cached_tokens
