@@ -36,7 +36,7 @@ Names of engines end in a checksum, so a name that was made up is refused. That 
 - A rank cannot look alone, unless it names versions. A tool reads whole blocks instead.
 - A rank that asks what rank 0 never does waits, until rank 0 drops the request or its timeout passes. So the adapters count a hybrid's checkpoint before they resolve it.
 - Opens are still paired by their count. A wrong pair gives `Moved`, and never a wrong block.
-- Halves of two unnamed engines in one process still look like one engine.
+- Several ranks [need their engine's name](bugs/unnamed-engines-mix-their-parts.md#all-ranks-now-need-a-name), even in one process.
 
 ## Figures
 

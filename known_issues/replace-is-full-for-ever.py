@@ -37,7 +37,8 @@ def write(cache, name, at):
 def main():
     with local_cluster(3) as cluster, ThreadPoolExecutor() as pool:
         cluster.connect(0).cache(NAMESPACE).set_quota((32 if IS_CONTROL else 16) * MIB)
-        caches = [cluster.connect(0).cache(NAMESPACE, rank=it, ranks=RANKS) for it in range(RANKS)]
+        part = {"ranks": RANKS, "engine": tk.draw_engine_name() if RANKS > 1 else ""}
+        caches = [cluster.connect(0).cache(NAMESPACE, rank=it, **part) for it in range(RANKS)]
 
         def together(name, at):
             return all(list(pool.map(lambda cache: write(cache, name, at), caches)))

@@ -35,3 +35,16 @@ A process is known by its id under random keys, since containers repeat ids and 
 Two engines that are *given* one name count as one, and so does one client for each rank in one process.
 
 **Test.** `test_ranks_in_separate_processes_write_together_only_under_a_name`.
+
+## All ranks now need a name
+
+That hole was real. Two engines of two ranks made their caches on one client. Rank 0 of one put `AA`, rank 1 of the other put `BB`, and the node stored `AABB`.
+
+| option | why not |
+|---|---|
+| Have the roster tell caches apart, and not connections | An engine may make a cache for each call. And if only those two halves exist, their calls are byte for byte those of one engine |
+| **Refuse several ranks without a name** | Chosen. It breaks `client.cache(namespace, rank=, ranks=)`, with an error that says what to add |
+
+Any rank that looks for blocks needed a name already. The roster, its message and the process's id are deleted, about 270 lines, and with them the first test above.
+
+**Test.** `test_halves_of_two_engines_store_nothing_together`.

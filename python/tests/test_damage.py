@@ -151,9 +151,10 @@ def test_a_rank_checks_its_own_part(
     two_hosts: tk.LocalCluster, where: str, ranks: int, size: int, rotten: int
 ) -> None:
     keys, parts, host = fresh(2).keys, [fresh(2, size).buffers for _ in range(ranks)], int(where != "at home")
+    name = tk.draw_engine_name()
 
     def cache(host: int, rank: int) -> tk.Cache:
-        return two_hosts.connect(host).cache("model", rank=rank, ranks=ranks).checked_on_load()
+        return two_hosts.connect(host).cache("model", rank=rank, ranks=ranks, engine=name).checked_on_load()
 
     with ThreadPoolExecutor(ranks) as pool:
         versions, *_ = pool.map(lambda rank: cache(0, rank).put(keys, parts[rank]), range(ranks))

@@ -230,8 +230,6 @@ def test_a_lookup_outside_a_request_says_what_to_add(shared_cluster: tk.LocalClu
         with pytest.raises(ValueError, match="for_request"):
             session.resolve()
     assert [len(session.for_request("first").resolve()) for session in sessions] == [8, 8]
-    with pytest.raises(ValueError, match="draw_engine_name"):
-        shared_cluster.connect(0).cache(namespace, rank=0, ranks=2).for_request(1)
     assert len(shared_cluster.connect(0).cache(namespace).for_request(1).read("chat")) == 8
 
 
@@ -257,7 +255,7 @@ def test_ranks_in_separate_processes_write_together_only_under_a_name(
         return [block.data.tobytes() for cache in caches for block in cache.resolve([b"key"])]
 
     for error in together(lambda rank: put(rank, ""), range(2)):
-        assert "ValueError: ranks 0 and 1 are in different processes" in error
+        assert "ValueError: another engine could be called" in error
     assert stored() == []
 
     name = tk.draw_engine_name()
@@ -266,8 +264,9 @@ def test_ranks_in_separate_processes_write_together_only_under_a_name(
 
 
 def test_halves_of_two_engines_store_nothing_together(client: tk.Client, namespace: str) -> None:
-    with pytest.raises(ValueError, match="draw_engine_name"):
-        client.cache(namespace, rank=0, ranks=2, engine="engine")
+    for name in ("", "engine"):
+        with pytest.raises(ValueError, match="draw_engine_name"):
+            client.cache(namespace, rank=0, ranks=2, engine=name)
     halves = [client.cache(namespace, rank=it, ranks=2, engine=tk.draw_engine_name()) for it in range(2)]
 
     def put(cache: tk.Cache) -> None:
@@ -289,12 +288,12 @@ def test_a_forked_process_draws_other_names() -> None:
 @pytest.mark.parametrize(("rank", "ranks"), [(1, 1), (8, 8), (0, 0), (-1, 2), (0, 65), (0, 1 << 40)])
 def test_a_rank_that_cannot_exist_is_refused(client: tk.Client, rank: int, ranks: int) -> None:
     with pytest.raises(ValueError, match=r"\d"):
-        client.cache("model", rank=rank, ranks=ranks)
+        client.cache("model", rank=rank, ranks=ranks, engine=tk.draw_engine_name())
 
 
 def test_parts_that_exceed_a_block_are_refused_without_the_other_ranks(client: tk.Client) -> None:
     with pytest.raises(ValueError, match="a block has"):
-        client.cache("model", rank=0, ranks=64).put(*fresh(1, MIB + 1))
+        client.cache("model", rank=0, ranks=64, engine=tk.draw_engine_name()).put(*fresh(1, MIB + 1))
 
 
 def test_a_drain_keeps_each_conversation_on_one_host() -> None:

@@ -38,17 +38,11 @@ impl Cache {
     /// An append or a put returns only once all have made it, and is `Unavailable` if they have not by its timeout.
     /// Any one rank may free or move a session.
     ///
-    /// This is for ranks that only write, and that are all in this process. All others use [`Self::for_rank_of`].
-    pub fn for_rank(&self, rank: u32, ranks: u32) -> Result<Self> {
-        self.for_rank_of("", rank, ranks)
-    }
-
-    /// As [`Self::for_rank`], for the `engine` whose name [`draw_engine_name`](crate::draw_engine_name) has given.
+    /// All give the name that [`draw_engine_name`](crate::draw_engine_name) has given to one of them: nothing else shows
+    /// that they are of one `engine`. An only rank may leave it empty, unless it has replicas.
     pub fn for_rank_of(&self, engine: &str, rank: u32, ranks: u32) -> Result<Self> {
-        let part = Part::new(rank, ranks)?.of_engine(engine_id(engine)?);
-        if ranks > 1 && !part.is_named() {
-            self.client.tell(JointRequest::Enlist(self.namespace.clone()).by(part));
-        }
+        let part = Part::new(rank, ranks)?;
+        let part = if ranks == 1 && engine.is_empty() { part } else { part.of_engine(engine_id(engine)?) };
         Ok(Self::new(self.client.with_rank(part), self.namespace.clone()))
     }
 

@@ -163,10 +163,10 @@ impl Client {
 
     pub(crate) fn for_request(&self, name: &str) -> Result<Self> {
         let unnamed = Self { request: None, ..self.clone() };
-        if unnamed.is_alone() && !self.member.is_named() {
+        if !self.member.is_named() {
             return Ok(unnamed);
         }
-        Ok(Self { request: Some(Arc::new(NamedRequest::new(unnamed, name)?)), ..self.clone() })
+        Ok(Self { request: Some(Arc::new(NamedRequest::new(unnamed, name))), ..self.clone() })
     }
 
     /// The same client, for a lookup whose blocks are not combined with those that other ranks find.

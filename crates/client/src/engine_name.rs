@@ -1,11 +1,7 @@
 //! Engines' names. They are drawn and never chosen, because nothing could tell two engines of one name apart.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
-
 use rand::TryRngCore;
 use rand::rngs::OsRng;
-use tensorkeel_core::engine::EngineId;
 use tensorkeel_core::{Error, KeyHash, Result};
 
 /// A name that no other engine has. One rank draws it at each start of the engine, and sends it to the others.
@@ -13,17 +9,13 @@ pub fn draw_engine_name() -> String {
     name_of(OsRng.try_next_u64().expect("the kernel has random numbers"))
 }
 
-/// The engine with this name, or the ranks of this process if it is empty.
-pub(crate) fn engine_id(name: &str) -> Result<EngineId> {
-    if name.is_empty() {
-        // Processes in separate containers may have one id, and a fork inherits the random keys.
-        static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        return Ok(EngineId::Process(KEYS.hash_one(std::process::id())));
-    }
+/// The number in this name.
+pub(crate) fn engine_id(name: &str) -> Result<u64> {
     let number = name.split('-').nth(1).and_then(|digits| u64::from_str_radix(digits, 16).ok());
-    number.filter(|number| name_of(*number) == name).map(EngineId::Named).ok_or_else(|| {
+    number.filter(|number| name_of(*number) == name).ok_or_else(|| {
         Error::Invalid(format!(
-            "another engine could be called {name:?} too: call `draw_engine_name` once, and give the result to all ranks"
+            "another engine could be called {name:?} too: \
+             call `draw_engine_name` once, and give the result to all ranks as `engine=`"
         ))
     })
 }

@@ -50,18 +50,8 @@ pub(crate) struct Lookup {
 }
 
 impl NamedRequest {
-    pub(crate) fn new(client: Client, name: &str) -> Result<Self> {
-        if !client.member.is_named() {
-            let text = "ranks that name a request must name their engine too: \
-                        call `draw_engine_name` once, and give the result to all ranks as `engine=`";
-            return Err(Error::Invalid(text.into()));
-        }
-        Ok(Self {
-            client,
-            name: Digest::of(name.as_bytes()),
-            asked: Mutex::default(),
-            given: Mutex::default(),
-        })
+    pub(crate) fn new(client: Client, name: &str) -> Self {
+        Self { client, name: Digest::of(name.as_bytes()), asked: Mutex::default(), given: Mutex::default() }
     }
 }
 

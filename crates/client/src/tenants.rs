@@ -45,7 +45,7 @@ impl Client {
 impl Cache {
     /// The same cache for one tenant. It shares no session and no block with another, or with calls that name none.
     ///
-    /// Call it before [`Self::for_rank`].
+    /// Call it before [`Self::for_rank_of`].
     pub fn for_tenant(&self, tenant: &str) -> Result<Self> {
         if self.client.part != Part::WHOLE {
             return Err(Error::Invalid("name the tenant before the rank".into()));

@@ -39,9 +39,7 @@ pub use operator::{
     Erasure, NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, TenantInfo,
     Unlisted,
 };
-pub use part::{
-    Destination, EngineId, JointRequest, JointWrite, MAX_LAG, MAX_RANKS, Opening, Part, RankGroup, Search,
-};
+pub use part::{Destination, JointRequest, JointWrite, MAX_LAG, MAX_RANKS, Opening, Part, RankGroup, Search};
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use rank::Rank;
 pub use session::{Append, Certainty, Fork, Handle, Outline, Overlap, SessionRequest};
@@ -215,10 +213,7 @@ impl Request {
 
     /// Whether the node answers it. It does not answer `Release`, `Discard` and `Cancel` either.
     pub fn is_answered(&self) -> bool {
-        !matches!(
-            self,
-            Self::Joint(_, JointRequest::Enlist(_) | JointRequest::Share(..) | JointRequest::End(_))
-        )
+        !matches!(self, Self::Joint(_, JointRequest::Share(..) | JointRequest::End(_)))
     }
 
     /// The reservation that this request uses up. Every request that carries [`NewBlocks`] belongs here.

@@ -22,27 +22,19 @@ pub const MAX_LAG: Duration = Duration::from_secs(15);
 
 /// One rank's share of every block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(u32, u32, EngineId, bool)")]
+#[serde(try_from = "(u32, u32, Option<u64>, bool)")]
 pub struct Part {
     rank: u32,
     ranks: u32,
-    engine: EngineId,
+    /// The number in the name that was drawn for its engine.
+    engine: Option<u64>,
     /// Its keys are stored with the number of ranks, so that no reader cuts the blocks elsewhere than their writer has.
     tags_keys: bool,
 }
 
-/// What all ranks of one engine have in common, and no others.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EngineId {
-    /// The number in the name that was drawn for them.
-    Named(u64),
-    /// Without a name, nothing shows that ranks belong together but that they are in this one process.
-    Process(u64),
-}
-
-/// The ranks whose calls meet: how many they are, and the number in their engine's name, or 0.
+/// The ranks whose calls meet: how many they are, and the number in their engine's name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct RankGroup(u32, u64);
+pub struct RankGroup(u32, Option<u64>);
 
 /// What all ranks ask together.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +45,6 @@ pub enum JointRequest {
     Write(JointWrite),
     /// As [`KeyRequest::PrefixLen`], and made once for the ranks that ask it at about the same moment.
     Count(Query),
-    /// Says that the caller is this rank of an unnamed engine, so that the node knows of it before anybody writes.
-    Enlist(Namespace),
     /// Asks whether the ranks give up the call under way that waits for this slot. Answered as [`SessionRequest::IsDown`] is.
     GivesUp(Destination, Slot),
     /// The first rank's answer to a step, for the others to take.
@@ -116,7 +106,7 @@ pub enum Destination {
 
 impl Part {
     /// That of an engine with one rank.
-    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: EngineId::Process(0), tags_keys: false };
+    pub const WHOLE: Self = Self { rank: 0, ranks: 1, engine: None, tags_keys: false };
 
     /// Checks that there is such a rank.
     pub fn new(rank: u32, ranks: u32) -> Result<Self> {
@@ -131,18 +121,13 @@ impl Part {
 
     /// The same in this `engine`.
     #[must_use]
-    pub fn of_engine(self, engine: EngineId) -> Self {
-        Self { engine, ..self }
-    }
-
-    /// Whose rank it is.
-    pub fn engine(self) -> EngineId {
-        self.engine
+    pub fn of_engine(self, engine: u64) -> Self {
+        Self { engine: Some(engine), ..self }
     }
 
     /// Whether it has the name of its engine.
     pub fn is_named(self) -> bool {
-        matches!(self.engine, EngineId::Named(_))
+        self.engine.is_some()
     }
 
     /// The same for blocks that any number of ranks may cut.
@@ -153,7 +138,7 @@ impl Part {
 
     /// The ranks that it is one of.
     pub fn group(self) -> RankGroup {
-        RankGroup(self.ranks, if let EngineId::Named(name) = self.engine { name } else { 0 })
+        RankGroup(self.ranks, self.engine)
     }
 
     /// What the node knows `key` as.
@@ -231,10 +216,10 @@ impl Part {
     }
 }
 
-impl TryFrom<(u32, u32, EngineId, bool)> for Part {
+impl TryFrom<(u32, u32, Option<u64>, bool)> for Part {
     type Error = Error;
 
-    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, EngineId, bool)) -> Result<Self> {
+    fn try_from((rank, ranks, engine, tags_keys): (u32, u32, Option<u64>, bool)) -> Result<Self> {
         Ok(Self { engine, tags_keys, ..Self::new(rank, ranks)? })
     }
 }
@@ -294,17 +279,6 @@ impl Search {
 }
 
 impl JointRequest {
-    /// That of its blocks, unless it is a step of a request.
-    pub fn namespace(&self) -> Option<Namespace> {
-        match self {
-            Self::Open(opening) => Some(opening.session().namespace),
-            Self::Write(write) => Some(write.destination().namespace().clone()),
-            Self::Count(Query { namespace, .. }) | Self::Enlist(namespace) => Some(namespace.clone()),
-            Self::GivesUp(destination, _) => Some(destination.namespace().clone()),
-            Self::Share(..) | Self::End(_) | Self::Take { .. } => None,
-        }
-    }
-
     /// What the rank with `part` sends. An engine's only rank has nobody to wait for.
     pub fn by(self, part: Part) -> Request {
         match (part, self) {

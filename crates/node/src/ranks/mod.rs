@@ -8,7 +8,6 @@ mod counts;
 mod fallbacks;
 mod lookups;
 mod opens;
-mod rosters;
 mod writes;
 
 use std::rc::Rc;
@@ -21,7 +20,6 @@ use self::counts::Counts;
 use self::fallbacks::Fallbacks;
 use self::lookups::Lookups;
 use self::opens::Opens;
-use self::rosters::Rosters;
 use self::writes::Writes;
 use crate::directory::Directory;
 use crate::engines::Engine;
@@ -32,22 +30,20 @@ pub(crate) struct Ranks {
     fallbacks: Rc<Fallbacks>,
     lookups: Lookups,
     opens: Rc<Opens>,
-    rosters: Rc<Rosters>,
     sessions: Rc<Sessions>,
     writes: Writes,
 }
 
 impl Ranks {
     pub(crate) fn new(sessions: Rc<Sessions>, directory: Rc<Directory>) -> Self {
-        let (opens, rosters) = (Opens::new(sessions.clone()), Rc::<Rosters>::default());
+        let opens = Opens::new(sessions.clone());
         let fallbacks = Fallbacks::new(directory);
         Self {
-            writes: Writes::new(opens.clone(), rosters.clone(), fallbacks.clone()),
+            writes: Writes::new(opens.clone(), fallbacks.clone()),
             counts: Counts::default(),
             fallbacks,
             lookups: Lookups::default(),
             opens,
-            rosters,
             sessions,
         }
     }
@@ -60,11 +56,7 @@ impl Ranks {
         deadline: Instant,
         serve: impl AsyncFn(Request, Instant) -> Result<Response>,
     ) -> Result<Response> {
-        if let Some(namespace) = request.namespace() {
-            self.rosters.enlist(&namespace, part, engine.presence())?;
-        }
         match request {
-            JointRequest::Enlist(_) => Ok(Response::Done),
             JointRequest::Open(opening) => {
                 let session = opening.session();
                 let open = async |request| {

@@ -13,19 +13,17 @@ use tensorkeel_core::engine::{
     Append, Destination, JointWrite, NewBlocks, Part, Payload, Put, RankGroup, Request, Response,
 };
 use tensorkeel_core::{Error, Result, SessionId};
-use tensorkeel_protocol::ranks::{Barrier, check_agreement, check_engine};
+use tensorkeel_protocol::ranks::{Barrier, check_agreement};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::fallbacks::Fallbacks;
 use super::opens::Opens;
-use super::rosters::Rosters;
 use crate::engines::{Engine, FateReport, Presence, Reservation, Share, SharedDraft};
 use crate::session_lock::{SessionLock, SessionLocks};
 
 pub(super) struct Writes {
     opens: Rc<Opens>,
-    rosters: Rc<Rosters>,
     fallbacks: Rc<Fallbacks>,
     barriers: RefCell<HashMap<Subject, Barrier<Waiting>>>,
     /// Keeps an append from passing an earlier one that is still being put together.
@@ -48,7 +46,6 @@ struct Call {
     report: Option<Rc<FateReport>>,
     deadline: Instant,
     connection: Presence,
-    part: Part,
 }
 
 struct Waiting {
@@ -73,9 +70,9 @@ enum Outcome {
 }
 
 impl Writes {
-    pub(super) fn new(opens: Rc<Opens>, rosters: Rc<Rosters>, fallbacks: Rc<Fallbacks>) -> Self {
+    pub(super) fn new(opens: Rc<Opens>, fallbacks: Rc<Fallbacks>) -> Self {
         let (barriers, order, last_call) = Default::default();
-        Self { opens, rosters, fallbacks, barriers, order, last_call }
+        Self { opens, fallbacks, barriers, order, last_call }
     }
 
     pub(super) async fn write(
@@ -91,7 +88,7 @@ impl Writes {
             JointWrite::Append(append) => append.wants_report.then(|| engine.report_fate(append.call)),
             _ => None,
         };
-        let call = Call { write, share, report, deadline, connection: engine.presence(), part };
+        let call = Call { write, share, report, deadline, connection: engine.presence() };
         let outcome = match self.wait(part, call).await {
             Woken::With(outcome) => outcome,
             Woken::ToLead(calls, others, place) => {
@@ -208,14 +205,7 @@ impl Writes {
         let deadline = calls.iter().map(|call| call.deadline).min().expect("there is a rank");
         let (mut write, destination) = (calls[0].write.clone(), calls[0].write.destination());
         let mut others = calls.iter().enumerate().skip(1);
-        let mut agreement = others.try_for_each(|(rank, call)| {
-            check_engine(part.engine(), call.part.engine(), rank)?;
-            check_agreement(&write, &call.write, rank)
-        });
-        if agreement.is_ok() {
-            let writers = Vec::from_iter(calls.iter().map(|call| call.connection.clone()));
-            agreement = self.rosters.check(destination.namespace(), part, &writers).await;
-        }
+        let agreement = others.try_for_each(|(rank, call)| check_agreement(&write, &call.write, rank));
         agreement.inspect_err(|_| {
             destination.session().into_iter().for_each(|session| self.opens.forget(session, part));
         })?;

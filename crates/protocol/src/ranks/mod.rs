@@ -1,11 +1,8 @@
 //! Decides which calls of an engine's ranks belong together, and whether they agree.
 
-mod roster;
-
 use std::collections::VecDeque;
 
-pub use roster::Roster;
-use tensorkeel_core::engine::{EngineId, JointWrite, NewBlocks, Part};
+use tensorkeel_core::engine::{JointWrite, NewBlocks, Part};
 use tensorkeel_core::{Error, Result};
 
 /// The calls about one subject that wait for the other ranks. Each rank's are taken in their order.
@@ -89,17 +86,6 @@ impl OpenTally {
     pub fn is_even(&self) -> bool {
         self.0.iter().all(|&opens| opens == self.0[0])
     }
-}
-
-/// Checks that `rank` is of the first rank's engine. The calls of all ranks that name none meet, so that they are told why.
-pub fn check_engine(first: EngineId, other: EngineId, rank: usize) -> Result<()> {
-    if first == other {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!(
-        "ranks 0 and {rank} are in different processes, and may be of different engines: \
-         give an engine's ranks a name of their own with `engine=`"
-    )))
 }
 
 /// Checks that the call of `rank` is that of the first rank in all but its bytes.

@@ -267,9 +267,8 @@ fn a_lookup_that_cannot_be_exact_is_refused() {
                 ensure!(says(find(cache, way).await.err(), "for_request"), "{way:?}");
             }
         }
-        ensure!(says(named("", 0).await?[0].for_request("first").err(), "draw_engine_name"));
         let drawn = draw_engine_name();
-        for name in ["engine", &drawn[..drawn.len() - 1], "engine-0000000000000001-00000000"] {
+        for name in ["", "engine", &drawn[..drawn.len() - 1], "engine-0000000000000001-00000000"] {
             ensure!(says(ranks[0].for_rank_of(name, 0, 2).err(), "draw_engine_name"));
         }
 

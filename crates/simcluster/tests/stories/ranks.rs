@@ -230,7 +230,8 @@ fn a_move_between_two_ranks_appends_refuses_both() {
 fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(3)).await;
-        let (readers, mut engine) = (engine(0).await?, named("", 0).await?);
+        let own = draw_engine_name();
+        let (readers, mut engine) = (engine(0).await?, named(&own, 0).await?);
         for (number, len) in SIZES.into_iter().cycle().take(8).enumerate() {
             let name = format!("agent-{number}");
             let alone = append(&open(&engine[..3], &name).await?, 0..2, len).await;
@@ -239,7 +240,7 @@ fn a_rank_that_misses_a_turn_or_restarts_costs_that_turn_alone() {
             all_stored(append(&handles, 0..2, len).await)?;
 
             handles.pop();
-            engine[3] = connect_as("", 0, 3).await?;
+            engine[3] = connect_as(&own, 0, 3).await?;
             let restart = async {
                 sleep(TIMEOUT / 10).await;
                 engine[3].open(&name).await
@@ -431,51 +432,18 @@ fn ranks_share_a_stream_until_the_first_leaves_it() {
 fn two_engines_on_one_host_do_not_mix_their_puts() {
     story(async || {
         let _sim = Sim::start(Shape::in_memory(3)).await;
-        for (first, names) in [(0, [draw_engine_name(), draw_engine_name()]), (10, Default::default())] {
-            let sent = |engine: usize, rank: usize| parts(engine << 4 | rank, first..first + 2, SIZES[0]);
-            let put = async |(place, (engine, rank)): (u32, (usize, usize))| {
-                let cache = connect_as(&names[engine], 0, rank as u32).await.unwrap();
-                sleep(TIMEOUT / 20 * place).await;
-                cache.put(sent(engine, rank)).await
-            };
-            let order = [(0, 0), (1, 1), (1, 0), (1, 2), (0, 3), (1, 3), (0, 1), (0, 2)];
-            let (puts, are_named) = (join_all((0..).zip(order).map(put)).await, first == 0);
-            ensure!(puts.iter().all(|it| it.is_ok() == are_named), "{puts:?}");
-            for (rank, cache) in request(&engine(1).await?).iter().enumerate() {
-                let found = contents(&cache.resolve(&keys(first..first + 2)).await?);
-                let expected = if are_named { sent(1, rank) } else { Vec::new() };
-                ensure!(found == expected);
-            }
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn unnamed_engines_write_nothing_together_when_each_rank_comes_once() {
-    story(async || {
-        let _sim = Sim::start(Shape::in_memory(3)).await;
-        let put = async |engine: &[Cache], at: u64, len| {
-            let put = |(rank, cache)| Cache::put(cache, parts(rank, at..at + 1, len));
-            join_all(engine.iter().enumerate().map(put)).await
+        let names = [draw_engine_name(), draw_engine_name()];
+        let sent = |engine: usize, rank: usize| parts(engine << 4 | rank, 0..2, SIZES[0]);
+        let put = async |(place, (engine, rank)): (u32, (usize, usize))| {
+            let cache = connect_as(&names[engine], 0, rank as u32).await.unwrap();
+            sleep(TIMEOUT / 20 * place).await;
+            cache.put(sent(engine, rank)).await
         };
-        for (host, have_written) in [false, true].into_iter().enumerate() {
-            let mut engines = Vec::new();
-            for at in [1, 2] {
-                let engine = engines.push_mut(named("", host).await?);
-                ensure!(!have_written || put(engine, at, SIZES[0]).await.iter().all(Result::is_ok));
-            }
-            let mixed = [&engines[0][..2], &engines[1][2..]].concat();
-            for len in SIZES {
-                let puts = put(&mixed, 0, len).await;
-                ensure!(puts.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{puts:?}");
-                let appends = append(&open(&mixed, "agent").await?, 0..1, len).await;
-                ensure!(appends.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))), "{appends:?}");
-            }
-            ensure!(mixed[0].prefix_len(&keys(0..1)).await? == 0);
-            for (at, engine) in (3..).zip(&engines) {
-                ensure!(put(engine, at, SIZES[1]).await.iter().all(|it| it.is_ok() == have_written));
-            }
+        let order = [(0, 0), (1, 1), (1, 0), (1, 2), (0, 3), (1, 3), (0, 1), (0, 2)];
+        let puts = join_all((0..).zip(order).map(put)).await;
+        ensure!(puts.iter().all(Result::is_ok), "{puts:?}");
+        for (rank, cache) in request(&engine(1).await?).iter().enumerate() {
+            ensure!(contents(&cache.resolve(&keys(0..2)).await?) == sent(1, rank));
         }
         Ok(())
     });
