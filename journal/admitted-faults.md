@@ -6,8 +6,8 @@ Each is described as it was then, and some rows overlap.
 | state | means | rows |
 |---|---|---|
 | fixed | The commit with that subject has the fix and its test | 37 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 58 |
-| no bug | It did not happen in a real try, or breaks no promise | 66 |
+| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 59 |
+| no bug | It did not happen in a real try, or breaks no promise | 65 |
 | not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 31 |
 
 ## From the journal of bugs
@@ -149,7 +149,7 @@ Each is described as it was then, and some rows overlap.
 | third-way-to-free-a-session | Then: It frees a session by itself "in only two cases". Since: Also idle empty sessions, and forks that have appended nothing once they make their shard three quarters full | fixed | "Keep a fork that has appended nothing, however crowded its shard is" |
 | append-succeeds-unsaved | Then: A fallen-back append whose put's shard is down "gives `Unconfirmed`". Since: It "returns no versions and counts the blocks in `unsaved`" | no bug | The price of the fix for agents that repeated such an append for ever (1de1bf4f). With three of four hosts paused, each of 24 appends returned no version and counted all its blocks |
 | lifetime-ends-while-in-use | Then: Freed "once its home has not used it for that long". Since: "Uses on a home that is cut off do not count", and it can end a minute or more late | open | `lifetime-frees-session-in-use` |
-| quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | no bug | By reading: 0.1.0's docs/disks.md already has a drain use only room "within quotas", unless it is given `--evict`. The drain fails and loses nothing |
+| quota-stops-a-drain | Then: Drives over 94% full have no room; disks.md also said "within quotas". Since: "The same holds for a namespace or tenant at its quota" | open | `quota-stops-a-drain` |
 | crash-loses-the-latest-state | Then: Each chunk is written "soon after its append". Since: A hybrid's state is kept off the drives: "A crash loses the latest state" | not yet tried |  |
 | returning-host-erases-later | Then: One that was away erases "when it is back". Since: "once it has heard from every shard", so one dead shard holds that up. promises.md has the old words | open | `returning-host-keeps-freed-blocks` |
 | free-no-longer-waits | Then: A free "waits until every node that answers has let go" of put blocks, and later hits "ask no other node". Since: After a fault removal takes "up to a minute". Each hit asks the shard, and is otherwise `stale` or missed | no bug | The price of the fix for three leaks (7f26f44e). No freed block is served unmarked meanwhile, since each hit asks the shard |
