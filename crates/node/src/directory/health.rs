@@ -56,12 +56,13 @@ impl Health {
 }
 
 impl Directory {
-    /// Whether `node` has ended, has lost all of its shards for its silence, or had none and is silent.
+    /// Whether `node` has ended, has lost all of its shards for its silence, or is silent and has none or cannot be relieved of them.
     pub(crate) fn seems_dead(&self, node: NodeId) -> bool {
         let machine = self.machine();
         machine.topology().is_proved_dead(node)
             || machine.topology().is_deposed(node)
             || self.silent.borrow().contains(&node)
+            || self.is_mute_owner(node)
     }
 
     /// The members that [seem dead](Self::seems_dead).

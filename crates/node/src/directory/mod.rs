@@ -8,6 +8,7 @@ mod checkpoints;
 mod cutoffs;
 mod handovers;
 mod health;
+mod outages;
 mod peek;
 mod silence;
 mod timeouts;
@@ -33,6 +34,8 @@ pub(crate) use self::checkpoint_file::{CheckpointFile, SavedDirectory};
 pub(crate) use self::checkpoints::Checkpoints;
 use self::cutoffs::Cutoffs;
 use self::health::Health;
+use self::outages::Outages;
+pub(crate) use self::outages::names_for;
 pub(crate) use self::peek::Peek;
 use self::silence::Silence;
 use self::timeouts::Refusals;
@@ -63,6 +66,7 @@ pub(crate) struct Directory {
     cutoffs: Cutoffs,
     silence: Silence,
     health: Health,
+    outages: Outages,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
@@ -104,6 +108,7 @@ impl Directory {
             round_trips: Cell::default(),
             cutoffs: Cutoffs::default(),
             silence: Silence::default(),
+            outages: Outages::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             hedge_at: Cell::new(None),
@@ -130,6 +135,7 @@ impl Directory {
         spawn_local(this.clone().hedge());
         this.watch_silence();
         this.watch_health();
+        this.hear_of_outages();
         this.pass_cutoffs_on();
         this
     }
@@ -287,6 +293,7 @@ impl Directory {
             sleep_until(self.clock.instant(due)).await;
             waits::note_timer(self.clock.instant(due));
             self.drive(machine::Directory::handle_timeout);
+            self.look_for_outages();
         }
     }
 

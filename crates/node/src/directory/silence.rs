@@ -209,8 +209,12 @@ impl Directory {
         if topology.member(me.key).is_some_and(|it| it.stopping) {
             return Vec::new();
         }
+        let relief = |watcher: NodeId| {
+            let onwards = topology.owners().filter(|it| *it > watcher).chain(topology.owners());
+            std::iter::once(watcher).chain(onwards).find(|it| !self.is_mute_owner(*it))
+        };
         let is_watched = |node: &NodeId| match topology.is_large() {
-            true => topology.watcher_of(node.key) == Some(me),
+            true => topology.watcher_of(node.key).and_then(relief) == Some(me),
             false => self.is_silence_wanted.get() && *node != me && !topology.is_deposed(*node),
         };
         topology.members().map(|it| it.id).filter(is_watched).filter(|it| !topology.is_owner(*it)).collect()

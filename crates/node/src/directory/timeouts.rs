@@ -16,7 +16,7 @@ use super::Directory;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a further request waits for such a shard to recover, before it is refused unsent. No request waits
 /// longer for a shard whose owner and a backup both refuse connections.
-const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
 /// A backup that has held a removal up for this long is likely to go on doing so.
 const SILENT_BACKUP: Duration = Duration::from_millis(100);

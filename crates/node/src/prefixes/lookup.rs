@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, SessionId};
-use tensorkeel_protocol::state::{Command, SessionOp};
+use tensorkeel_protocol::state::{Command, Place, SessionOp};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -40,8 +40,21 @@ struct Lookup<'a> {
 }
 
 impl Prefixes {
-    /// One question for each node concerned.
+    /// One question for each node concerned. A key whose shard is down also has the chain that its stand-in names.
     pub(super) async fn look_up(&self, namespace: &Namespace, keys: &[KeyId]) -> Vec<Listing> {
+        let mut listings = self.ask_shards(namespace, keys).await;
+        let unanswered = (0..keys.len()).filter(|&at| !listings[at].is_current);
+        let (places, names): (Vec<_>, Vec<_>) =
+            unanswered.filter_map(|at| Some((at, self.directory.stand_in(namespace, keys[at])?))).unzip();
+        if !names.is_empty() {
+            for (at, listing) in places.into_iter().zip(Box::pin(self.ask_shards(namespace, &names)).await) {
+                listings[at].places.extend(listing.chain.map(|chain| Place { chain, position: u32::MAX }));
+            }
+        }
+        listings
+    }
+
+    async fn ask_shards(&self, namespace: &Namespace, keys: &[KeyId]) -> Vec<Listing> {
         let mut lookup = Lookup { prefixes: self, namespace, keys, listings: vec![None; keys.len()] };
         let mut outdated = lookup.ask(0, 0..keys.len(), TIMEOUT).await;
         for _ in 0..MAX_HANDOVERS {
@@ -160,7 +173,8 @@ impl Lookup<'_> {
         let questions = by_member.into_iter().map(async |(member, places)| {
             let question = Question::LookUp(namespace.clone(), places.iter().map(|at| keys[*at]).collect());
             let asked = Instant::now();
-            let answer = prefixes.peers.ask(member, question, limit).await;
+            let answer =
+                prefixes.peers.ask(member, question, prefixes.directory.patience_with(member, limit)).await;
             answer.iter().for_each(|_| prefixes.directory.note_round_trip(asked));
             (places, answer)
         });

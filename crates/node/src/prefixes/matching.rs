@@ -422,7 +422,8 @@ impl Search<'_> {
                 return prefixes.readable_matches(query, from).await;
             }
             let question = Question::MatchReadable(query.clone(), from);
-            match prefixes.peers.ask(node, question, CHECK_TIMEOUT + NODE_TIMEOUT).await {
+            let limit = prefixes.directory.patience_with(node, CHECK_TIMEOUT + NODE_TIMEOUT);
+            match prefixes.peers.ask(node, question, limit).await {
                 Ok(Answer::Matches(matches)) => matches,
                 _ => Vec::new(),
             }
@@ -552,8 +553,10 @@ impl Search<'_> {
                 asked.push(node);
             }
         }
-        let ask =
-            |node: &NodeId| self.prefixes.peers.ask(*node, Question::Match(self.query.clone()), NODE_TIMEOUT);
+        let ask = |node: &NodeId| {
+            let limit = self.prefixes.directory.patience_with(*node, NODE_TIMEOUT);
+            self.prefixes.peers.ask(*node, Question::Match(self.query.clone()), limit)
+        };
         let (answers, mut all) = (join_all(asked[known..].iter().map(ask)).await, Vec::new());
         for (node, answer) in asked[known..].iter().zip(answers) {
             if let Ok(Answer::Matches(matches)) = answer {

@@ -129,8 +129,8 @@ impl StaleReads {
     async fn search(&self, session: &SessionId, reading: &mut Reading<'_>) -> Option<()> {
         reading.follow(self.sessions.locate(session, |_, _| true)).await?;
         let group = Vec::from_iter(self.directory.machine().topology().shard_at(session.slot())?.members());
-        let (deadline, is_member) = (Instant::now() + LIST_TIMEOUT, group.contains(&self.me));
-        let ask = |node| self.ask(node, Question::Record(session.clone()), deadline);
+        let is_member = group.contains(&self.me);
+        let ask = |node| self.ask(node, Question::Record(session.clone()));
         let mut records = FuturesUnordered::from_iter(group.into_iter().map(ask));
         let (mut tried, mut has_met_home) = (Vec::new(), false);
         // A backup may be behind, and name a former home. Most turns ask for more than any list has, though. So
@@ -140,9 +140,7 @@ impl StaleReads {
             let Some(record) = next?.filter(|record| !tried.contains(record)) else { continue };
             reading.follow(record.wants(self.me)).await?;
             if tried.iter().all(|earlier: &List| earlier.home != record.home)
-                && let Some(copy) = self
-                    .ask(record.home, Question::Copy(session.clone()), Instant::now() + LIST_TIMEOUT)
-                    .await
+                && let Some(copy) = self.ask(record.home, Question::Copy(session.clone())).await
             {
                 // A backup that is behind may have missed the news of its own session's move too.
                 has_met_home |= copy.is_at_home && (record.home != self.me || !is_member);
@@ -152,7 +150,8 @@ impl StaleReads {
         }
     }
 
-    async fn ask(&self, node: NodeId, question: Question, deadline: Instant) -> Option<List> {
+    async fn ask(&self, node: NodeId, question: Question) -> Option<List> {
+        let deadline = Instant::now() + self.directory.patience_with(node, LIST_TIMEOUT);
         self.lists.call(node, question, deadline).await?.ok()?
     }
 

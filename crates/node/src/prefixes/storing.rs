@@ -17,12 +17,11 @@ use super::Prefixes;
 use super::message::{Answer, Question};
 use super::put::Piece;
 use super::rivals::WORD_TIMEOUT;
+use crate::directory::names_for;
 use crate::sessions::Lineage;
 
 /// How long a put waits for each silent shard in turn. A takeover is over sooner. In the end the cause may be this host's load.
 const PATIENCE: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(1), Duration::from_secs(3)];
-/// So many names follow from a key. One is passed over while its shard is down, or its chain has lost that key's block.
-const NAMES_FOR_A_KEY: usize = 4;
 /// A chain that is named after its first key waits for that key's owner anyway, so its word may take longer.
 const NAMED_WORD_TIMEOUT: Duration = Duration::from_millis(250);
 /// A put that has met so many listings of its shard inherits nothing.
@@ -77,8 +76,7 @@ impl<'a> Storing<'a> {
     /// Begins a chain under the first of the names for its key that will do. Puts that race try the same ones.
     async fn begin(mut self, lineage: Option<&Lineage>) -> Result<Option<Vec<Version>>> {
         let (prefixes, piece) = (self.prefixes, self.piece);
-        let next = |name: &KeyId| Some(KeyId::of(piece.namespace, &name.0.to_le_bytes()));
-        for head in std::iter::successors(Some(piece.first_key()), next).take(NAMES_FOR_A_KEY) {
+        for head in names_for(piece.namespace, piece.first_key()) {
             let chain = self.chain(head);
             // One that lists the key has been asked for it in vain.
             if prefixes.directory.is_down(chain.slot()) || prefixes.lists_first_key(&chain, piece) {
@@ -122,8 +120,9 @@ impl<'a> Storing<'a> {
         if to.was_opened {
             stray.terms.since = stray.terms.since.max(self.incarnation_by_backups(session).await);
         }
-        // In the shard of its first key, a stray can be found for as long as it can be listed.
-        let chain = self.chain(KeyId::in_slot(self.piece.first_key().slot(), number));
+        // In the shard of its first key or under that key's stand-in, a stray can be found for as long as it can be listed.
+        let stand_in = prefixes.directory.stand_in(self.piece.namespace, self.piece.first_key());
+        let chain = self.chain(stand_in.unwrap_or(KeyId::in_slot(self.piece.first_key().slot(), number)));
         if !prefixes.directory.is_down(chain.slot())
             && self.create(&chain, None, Some(stray.clone())).await? == Some(Verdict::Applied)
         {

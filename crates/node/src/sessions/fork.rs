@@ -16,13 +16,15 @@ use crate::store::{Purpose, Want};
 impl Sessions {
     pub(crate) async fn fork(self: &Rc<Self>, fork: Fork, deadline: Instant) -> Result<Handle> {
         let Fork { parent, child, blocks, versions: wanted } = fork;
-        let mut listing = None;
+        let (child, mut listing) = (SessionId { name: child, namespace: parent.namespace.clone() }, None);
+        self.directory.require(child.slot())?;
         let attempt = async || {
             // Versions say exactly what is meant, so a local copy that has them needs no confirmation. That keeps
             // a popular prompt from loading its owner.
             let blocks = match &wanted {
                 Some(wanted) if self.local_versions(&parent).starts_with(wanted) => wanted.len() as u32,
                 _ => {
+                    self.directory.require(parent.slot())?;
                     let len = self.listed_len(&parent, &mut listing, deadline).await?;
                     wanted.as_ref().map(|wanted| wanted.len() as u32).or(blocks).unwrap_or(len)
                 }
@@ -41,7 +43,6 @@ impl Sessions {
         if wanted.is_some_and(|wanted| !versions(prefix.chunks.iter().cloned()).eq(wanted)) {
             return Err(Error::Miss(format!("{parent} has other versions now")));
         }
-        let child = SessionId { name: child, namespace: parent.namespace };
         let (reply, _lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
         let handle = self.opened(&child, &reply, Purpose::Turn, deadline)?;
         prefix.chunks.iter().for_each(|(part, chunk)| self.replace_if_part(&child, *part, Some(chunk)));

@@ -433,6 +433,11 @@ impl Directory {
         self.requester.stalled_for(now, &self.topology, slot)
     }
 
+    /// The owner of each shard that has left an open request of this node unanswered for a while.
+    pub fn stalled_owners(&self) -> impl Iterator<Item = NodeId> {
+        self.requester.stalled(&self.topology).map(|config| config.owner)
+    }
+
     /// For how long a request of this node has waited for a backup of the shard of `slot` to hear of a removal.
     pub fn withheld_for(&self, now: Time, slot: Slot) -> Duration {
         let since = self.topology.shard_at(slot).and_then(|config| self.requester.withheld_since(config));

@@ -149,6 +149,11 @@ impl Requester {
         oldest.map_or(Duration::ZERO, |id| now.since(self.open[&id].waits_since))
     }
 
+    pub(super) fn stalled<'a>(&'a self, topology: &'a Topology) -> impl Iterator<Item = &'a ShardConfig> {
+        let configs = self.stalls.keys().filter_map(|shard| topology.shard(*shard));
+        configs.filter(|config| self.open_in(config).next().is_some())
+    }
+
     pub(super) fn replied(
         &mut self,
         now: Time,

@@ -26,6 +26,7 @@ mod loads;
 mod long_sessions;
 mod marks;
 mod moving;
+mod outages;
 mod overlaps;
 mod overload;
 mod overview;

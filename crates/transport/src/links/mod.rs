@@ -156,6 +156,8 @@ pub enum Channel {
     Shares,
     /// Moves of aliases, and their confirmation without etcd.
     Jury,
+    /// Owners that have fallen silent, and have not been replaced.
+    Outages,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

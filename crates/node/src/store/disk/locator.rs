@@ -361,8 +361,7 @@ impl Locator {
                 Ok(Some((from, Err(Down::Refused)))) => search.gone(from),
                 Ok(Some((from, Err(Down::Reset)))) => search.link_broke(from),
                 Ok(None) | Err(_) => {
-                    let is_deposed = |node| self.directory.machine().topology().is_deposed(node);
-                    search.tick(|node| self.links.pulse(node), is_deposed);
+                    search.tick(|node| self.links.pulse(node), |node| self.directory.seems_dead(node));
                     next_tick = Instant::now() + TICK;
                 }
             }

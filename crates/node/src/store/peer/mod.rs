@@ -419,7 +419,7 @@ impl Fetcher {
         }
         plan.tick(Instant::now(), |source| self.links.pulse(source));
         if let Some(directory) = self.directory.get() {
-            plan.give_up_deposed(Instant::now(), |node| directory.machine().topology().is_deposed(node));
+            plan.give_up_deposed(Instant::now(), |node| directory.seems_dead(node));
         }
     }
 
