@@ -2,7 +2,7 @@
 """Replay one hard case with small blocks and drives, and print its course.
 
     stress.py agents --fault 10:kill:11:600 --fault 10:kill:17:600   # two hosts die for good
-    stress.py agents --stalling 3                                    # one host pauses for 0.2 s twice a second
+    stress.py agents --stalling 3                                    # it pauses for 0.2 s twice a second
     stress.py scan --count 300 --size 12500
 
 Waits are without recomputing. `overload.py` and `forks.py` have two more cases.
@@ -19,7 +19,7 @@ import generate
 
 STALL_S, STALL_EVERY_S, STALLS_FROM_S = 0.2, 0.5, 5
 LATE_MS = 50
-SHOWN = "tail_ms p50_ms max_ms turns failed_turns miss_ratio wrong_blocks takeovers messages_per_turn replayer_lag_ms"
+SHOWN = "tail_ms p50_ms max_ms turns failed_turns miss_ratio wrong_blocks takeovers replayer_lag_ms"
 
 
 def agents(rng: random.Random, args: argparse.Namespace) -> generate.Trace:
