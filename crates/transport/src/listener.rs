@@ -238,7 +238,7 @@ async fn greet(
         Purpose::Stream(service) | Purpose::StreamVia(service, _) | Purpose::FramedStream(service) => {
             let is_framed = matches!(hello.purpose, Purpose::FramedStream(_));
             socket.write_all(&on_the_wire(&Ok(&endpoint.rails.addresses), &mut tls)?).await?;
-            transport.streams.accept(hello.from, via, service, is_framed, (socket, rail), tls);
+            transport.streams.accept(hello.from, via, service, is_framed, (socket, rail), tls)?;
         }
     }
     Ok(())

@@ -40,11 +40,13 @@ impl Stream {
             {
                 gathered.extend(adjacent.iter().map(|(_, bytes)| *bytes));
             } else {
-                self.write_all_vectored(gathered.drain(..), urgency)?;
+                if !gathered.is_empty() {
+                    self.write_all_vectored(gathered.drain(..), urgency)?;
+                }
                 self.write_file(file, range, owner.clone(), urgency)?;
             }
         }
-        self.write_all_vectored(gathered, urgency)
+        self.write_all_vectored(gathered, urgency).and_then(|()| self.uncork())
     }
 
     /// It takes about half the CPU time of a write.

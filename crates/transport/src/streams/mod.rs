@@ -310,14 +310,16 @@ impl Streams {
         is_framed: bool,
         (socket, rail): (tokio::net::TcpStream, Arc<Rail>),
         tls: Option<Box<Tls>>,
-    ) {
+    ) -> io::Result<()> {
         let Some(handler) = self.0.handlers.read().get(&service).cloned() else {
-            return warn!(?peer, ?service, "closed a stream that has no handler");
+            warn!(?peer, ?service, "closed a stream that has no handler");
+            return Ok(());
         };
         let (endpoint, workers, threads) =
             (self.0.endpoint.clone(), self.0.workers.clone(), self.0.threads.clone());
         let admission = tls.as_ref().and_then(|tls| tls.admission());
-        let (share, sealed) = (self.share_of(peer), tls.filter(|tls| tls.covers_payloads()).map(Sealed::new));
+        let sealed = tls.filter(|tls| tls.covers_payloads()).map(|tls| Sealed::new(*tls)).transpose()?;
+        let share = self.share_of(peer);
         let framed = (is_framed && sealed.is_none()).then(|| Framed::new(endpoint.rdma.clone()));
         tokio::task::spawn_local(async move {
             if let Err(error) =
@@ -331,6 +333,7 @@ impl Streams {
                 }
             }
         });
+        Ok(())
     }
 
     /// Closes the pooled streams to peers whose certificates have ceased to count.

@@ -1,6 +1,6 @@
 //! One blocking connection, subject to the link's rate and to the injected partition.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,17 +13,18 @@ use rustix::io::retry_on_intr;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
+use socket2::SockRef;
 use tensorkeel_core::{NodeId, frame};
 use tensorkeel_shaper::{Began, CRUMB_BYTES, Shaper};
 
 use super::Service;
 use super::framed::Framed;
-use super::sealed::Sealed;
+use super::sealed::{self, Sealed};
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Hello, Purpose, StreamAnswer, invalid_data};
 use crate::rails::{Rail, Tenancy};
 use crate::rdma::Setback;
-use crate::tls::{Admission, withdrawn};
+use crate::tls::{Admission, Tls, withdrawn};
 use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
 pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +36,9 @@ const PATH_CHECK: Duration = Duration::from_millis(500);
 const LOSING_CHECKS: u32 = 4;
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
+
+/// A slow link's pieces are smaller, and must not wait for the next.
+const MIN_CORKED_BYTES: usize = 256 << 10;
 
 /// A connection for payloads, over TCP or RDMA. One end writes a payload at a time. After an error it is of no further use.
 pub struct Stream {
@@ -49,11 +53,14 @@ pub struct Stream {
     pub(super) wire: Arc<Wire>,
     timeout: Duration,
     express: bool,
+    is_corked: Cell<bool>,
     /// That of the long fetch which it serves.
     began: Option<Began>,
     /// The rate of its interface, if that reports one.
     interface_bytes_per_s: OnceCell<Option<u64>>,
     stage: Stage,
+    /// A caller's, until it has been tried.
+    handshake: Option<Box<Tls>>,
     /// Outlasts the greeting only if payloads are encrypted.
     sealed: Option<RefCell<Sealed>>,
     /// The peer's, if it has shown a certificate.
@@ -109,9 +116,11 @@ impl Stream {
             wire,
             timeout: Duration::ZERO,
             express: false,
+            is_corked: Cell::new(false),
             began: None,
             interface_bytes_per_s: OnceCell::new(),
             stage,
+            handshake: None,
             sealed,
             admission: None,
             framed,
@@ -134,12 +143,12 @@ impl Stream {
         // Two nodes that need a helper have no better way between their cards.
         let rdma = endpoint.rdma.clone().filter(|rdma| via.is_none() && !rdma.is_tcp_only(peer));
         let mut framed = rdma.map(|rdma| Framed::new(Some(rdma)));
-        let (stage, sealed) = match &endpoint.security {
+        let (stage, handshake) = match &endpoint.security {
             Some(security) if service.never_leaves_tls() => {
                 framed = None;
-                (Stage::OwesHandshake, Some(Sealed::new(security.encrypting_caller()?)))
+                (Stage::OwesHandshake, Some(security.encrypting_caller()?))
             }
-            Some(security) => (Stage::OwesHandshake, Some(Sealed::new(security.caller()?))),
+            Some(security) => (Stage::OwesHandshake, Some(security.caller()?)),
             None => {
                 socket.write_all(&Hello::encode(&endpoint, peer, purpose(service, via, framed.is_some())))?;
                 (Stage::AwaitsAnswer, None)
@@ -147,7 +156,8 @@ impl Stream {
         };
         Ok(Self {
             stage,
-            ..Self::new(endpoint, rail, peer, via, service, socket, Layers { sealed, framed })?
+            handshake,
+            ..Self::new(endpoint, rail, peer, via, service, socket, Layers { sealed: None, framed })?
         })
     }
 
@@ -157,8 +167,10 @@ impl Stream {
             let purpose = purpose(self.service, self.via, self.framed.is_some());
             let hello = Hello::encode(&self.endpoint, self.peer, purpose);
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
-            self.admission =
-                self.hear(|sealed, socket| sealed.introduce(socket, &hello).map(|()| sealed.admission()))?;
+            let mut tls = self.handshake.take().ok_or(io::ErrorKind::NotConnected)?;
+            self.hear(|socket| sealed::introduce(&mut tls, socket, &hello))?;
+            self.admission = tls.admission();
+            self.sealed = Some(Sealed::new(*tls)?.into());
             self.stage = Stage::AwaitsAnswer;
             let are_all_encrypted = self.cipher().is_some() && !self.service.never_leaves_tls();
             if let Some(rdma) = self.endpoint.rdma.as_ref().filter(|_| are_all_encrypted) {
@@ -174,9 +186,10 @@ impl Stream {
         self.introduce()?;
         self.stage = Stage::Greeted;
         let framed = self.framed.take();
-        let answer: StreamAnswer = match self.sealed {
+        let answer: StreamAnswer = match &self.sealed {
             None => self.receive_within(handshake::MAX_BYTES, urgency)?,
-            Some(_) => frame::decode(&self.hear(Sealed::first_frame)?).map_err(invalid_data)?,
+            Some(sealed) => frame::decode(&self.hear(|socket| sealed.borrow_mut().first_frame(socket))?)
+                .map_err(invalid_data)?,
         };
         self.framed = framed;
         self.sealed.take_if(|sealed| !sealed.get_mut().covers_payloads());
@@ -184,10 +197,9 @@ impl Stream {
     }
 
     /// Runs a step of the TLS greeting that waits for the callee.
-    fn hear<T>(&self, step: impl FnOnce(&mut Sealed, &TcpStream) -> io::Result<T>) -> io::Result<T> {
-        let sealed = self.sealed.as_ref().expect("a greeting over TLS keeps its session");
+    fn hear<T>(&self, step: impl FnOnce(&TcpStream) -> io::Result<T>) -> io::Result<T> {
         self.wire.socket.set_read_timeout(Some(self.timeout))?;
-        let outcome = step(&mut sealed.borrow_mut(), &self.wire.socket);
+        let outcome = step(&self.wire.socket);
         self.wire.socket.set_read_timeout(Some(self.timeout / waits_in(self.timeout)))?;
         self.check_cancelled()?;
         self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
@@ -230,9 +242,8 @@ impl Stream {
 
     /// Whether a payload of these parts should go through [`Self::write_packed`], given the link and a sample of them.
     pub fn should_pack<'a>(&self, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> bool {
-        !self.is_direct()
-            && self.endpoint.packing.packs_on(&self.wire.socket, &self.interface_bytes_per_s)
-            && tensorkeel_packing::pays(parts)
+        let codes = || self.endpoint.packing.codes_on(&self.wire.socket, &self.interface_bytes_per_s);
+        !self.is_direct() && codes().is_some_and(|codes| codes.pays(parts))
     }
 
     /// Whether payloads move without a processor's help, so that they are best read straight into their place.
@@ -319,7 +330,14 @@ impl Stream {
                 }
             }
         }
-        if len > 0 { self.write_piece(&mut piece, len, urgency) } else { Ok(()) }
+        if len > 0 {
+            self.write_piece(&mut piece, len, urgency)?;
+        }
+        self.uncork()
+    }
+
+    pub(super) fn uncork(&self) -> io::Result<()> {
+        if self.is_corked.take() { SockRef::from(&self.wire.socket).set_tcp_cork(false) } else { Ok(()) }
     }
 
     fn write_piece(&self, mut piece: &mut [IoSlice], len: usize, urgency: Urgency) -> io::Result<()> {
@@ -333,6 +351,8 @@ impl Stream {
     }
 
     /// Waits for the link to have room for `len` bytes, then calls `write` until none is left.
+    ///
+    /// A large piece leaves only in full packets, which saves a quarter of them. So a payload ends with [`Self::uncork`].
     pub(super) fn pay_out(
         &self,
         mut len: usize,
@@ -340,6 +360,9 @@ impl Stream {
         mut write: impl FnMut(usize) -> io::Result<usize>,
     ) -> io::Result<()> {
         self.pass(&self.rail.outbound, len, urgency);
+        if len >= MIN_CORKED_BYTES && !self.is_corked.replace(true) {
+            SockRef::from(&self.wire.socket).set_tcp_cork(true)?;
+        }
         while len > 0 {
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
             let count = write(len)?;

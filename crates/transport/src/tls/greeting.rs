@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::task::yield_now;
 
-use super::{Security, Tls};
+use super::{HEADER_BYTES as RECORD_HEADER_BYTES, Security, Tls};
 use crate::handshake::{self, invalid_data};
 
 /// A turn that starts this soon after the last one first lets everything else run.
@@ -21,7 +21,6 @@ const READS_PER_TURN: usize = 16;
 const READ_BYTES: usize = 4096;
 /// Room for a long chain of certificates, and all that a stranger can make a node hold.
 const MAX_GREETING_BYTES: usize = 32 << 10;
-const RECORD_HEADER_BYTES: usize = 5;
 
 /// Gives the control thread's time to one handshake after another. It remembers when that was last done.
 #[derive(Default)]
@@ -79,15 +78,8 @@ impl Tls {
             let _place = queue.lock().await;
             handshakes.take(|| self.absorb(socket, &mut clear, |_, clear| !clear.is_empty())).await?;
         }
-        self.first_frame(&clear)
-    }
-
-    /// The body of the frame that is all of the first record, if the peer is a member.
-    pub(crate) fn first_frame(&self, record: &[u8]) -> io::Result<Vec<u8>> {
         self.check_membership()?;
-        let body = frame::peek(record, handshake::MAX_BYTES).map_err(invalid_data)?;
-        let body = body.filter(|body| frame::HEADER_BYTES + body.len() == record.len());
-        body.map(<[u8]>::to_vec).ok_or_else(|| invalid_data("the first record is not one frame"))
+        only_frame(&clear)
     }
 
     /// Reads once, and not beyond the end of a record.
@@ -134,6 +126,13 @@ impl Tls {
         }
         Ok(())
     }
+}
+
+/// The body of the frame that is all of the first record.
+pub(crate) fn only_frame(record: &[u8]) -> io::Result<Vec<u8>> {
+    let body = frame::peek(record, handshake::MAX_BYTES).map_err(invalid_data)?;
+    let body = body.filter(|body| frame::HEADER_BYTES + body.len() == record.len());
+    body.map(<[u8]>::to_vec).ok_or_else(|| invalid_data("the first record is not one frame"))
 }
 
 impl Cursor {

@@ -6,6 +6,7 @@
 
 mod admissions;
 mod greeting;
+mod records;
 mod session;
 
 use std::io;
@@ -24,7 +25,8 @@ use tokio::sync::watch;
 
 pub(crate) use self::admissions::Admission;
 use self::admissions::Admissions;
-pub(crate) use self::greeting::{Handshakes, Queue};
+pub(crate) use self::greeting::{Handshakes, Queue, only_frame};
+pub(crate) use self::records::{HEADER_BYTES, MAX_RECORD_BYTES, Records};
 use self::session::Side;
 pub(crate) use self::session::{Tls, withdrawn};
 use crate::handshake::invalid_data;
@@ -146,7 +148,7 @@ impl Configs {
     ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         #[allow(
             deprecated,
-            reason = "it has no post-quantum key exchange, but aws-lc is far larger to build"
+            reason = "it has no post-quantum key exchange, but the other crates have only ring"
         )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -175,6 +177,8 @@ impl Configs {
         client.resumption = Resumption::disabled();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        // For `records`.
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         server.alpn_protocols = match payloads {
             Payloads::Clear => vec![CLEAR_PAYLOADS.into(), ENCRYPTED_PAYLOADS.into()],
             Payloads::Encrypted => vec![ENCRYPTED_PAYLOADS.into()],

@@ -10,14 +10,11 @@ use rustls::server::{ParsedCertificate, UnbufferedServerConnection};
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 
 use super::greeting::Cursor;
-use super::{Admission, CLEAR_PAYLOADS, Configs, Security, member_name};
+use super::{Admission, CLEAR_PAYLOADS, Configs, Records, Security, member_name};
 use crate::handshake::invalid_data;
 
 /// Room for the headers and tags of 64 KiB of records. Where that is not enough, rustls says how much is.
 const SEALING_OVERHEAD_BYTES: usize = 128;
-
-/// Takes opened bytes.
-type Sink<'a> = dyn FnMut(&[u8]) + 'a;
 
 /// A TLS session. After an error it is of no further use, but what is unsent then tells the peer why.
 pub(crate) struct Tls {
@@ -71,33 +68,15 @@ impl Tls {
             gathered.extend_from_slice(arrived);
             &mut gathered
         };
-        self.open_records(records, &mut |bytes| clear.extend_from_slice(bytes))
-    }
-
-    /// The same for up to `len` bytes that `read` puts into `scratch`, where they are opened. Returns how many came.
-    pub(crate) fn read_and_open(
-        &mut self,
-        (scratch, len): (&mut Vec<u8>, usize),
-        read: impl FnOnce(&mut [u8]) -> io::Result<usize>,
-        clear: &mut Sink,
-    ) -> io::Result<usize> {
-        let kept = self.incoming.len();
-        scratch.resize(scratch.len().max(kept + len), 0);
-        let count = read(&mut scratch[kept..kept + len])?;
-        scratch[..kept].copy_from_slice(&take(&mut self.incoming));
-        self.open_records(&mut scratch[..kept + count], clear).map(|()| count)
-    }
-
-    fn open_records(&mut self, records: &mut [u8], clear: &mut Sink) -> io::Result<()> {
         let mut used = 0;
         loop {
-            match self.step(&mut records[used..], clear, &[], &mut Default::default()) {
+            match self.step(&mut records[used..], clear, &[]) {
                 Ok((count, Progress::More)) => used += count,
                 Ok((count, _)) => break self.incoming = records[used + count..].to_vec(),
                 Err(error) => {
                     if self.state().wants_write() {
                         // That is its alert, which it hands over without looking at any record.
-                        let _ = self.step(&mut [], clear, &[], &mut Default::default());
+                        let _ = self.step(&mut [], clear, &[]);
                     }
                     return Err(error);
                 }
@@ -128,15 +107,10 @@ impl Tls {
 
     /// Encrypts `clear`, and adds it to what is unsent. The handshake must be over.
     pub(crate) fn seal(&mut self, clear: &[u8]) -> io::Result<()> {
-        self.seal_into(clear, &mut Default::default())
-    }
-
-    /// The same, but if nothing is unsent and the records fit, they go to the front of `room`, which is cut off.
-    pub(crate) fn seal_into(&mut self, clear: &[u8], room: &mut &mut [u8]) -> io::Result<()> {
         // Whole records were opened as they arrived, so rustls gets nothing out of this but the right state.
         let mut incoming = take(&mut self.incoming);
         loop {
-            let (count, progress) = self.step(&mut incoming, &mut |_| (), clear, room)?;
+            let (count, progress) = self.step(&mut incoming, &mut Vec::new(), clear)?;
             incoming.drain(..count);
             match progress {
                 Progress::More => {}
@@ -161,9 +135,12 @@ impl Tls {
         write(&self.outgoing).inspect(|&count| self.outgoing = self.outgoing[count..].to_vec())
     }
 
-    /// Whether part of a record has arrived.
-    pub(crate) fn is_amid_record(&self) -> bool {
-        !self.incoming.is_empty()
+    /// Leaves the rest of the connection to those. The handshake must be over, with nothing unsent or unopened.
+    pub(crate) fn into_records(self) -> io::Result<Records> {
+        if !self.incoming.is_empty() || !self.outgoing.is_empty() {
+            return Err(invalid_data("the TLS greeting has not ended with a record"));
+        }
+        Records::new(self.side)
     }
 
     pub(crate) fn is_handshaking(&self) -> bool {
@@ -176,7 +153,7 @@ impl Tls {
     }
 
     /// The authority also signs for those who are not members, and rustls checks only a callee's name.
-    pub(super) fn check_membership(&self) -> io::Result<()> {
+    pub(crate) fn check_membership(&self) -> io::Result<()> {
         let certificate = self.state().peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.ok_or_else(|| invalid_data("the peer showed no certificate"))?;
         ParsedCertificate::try_from(certificate)
@@ -195,16 +172,15 @@ impl Tls {
     fn step(
         &mut self,
         records: &mut [u8],
-        opened: &mut Sink,
+        opened: &mut Vec<u8>,
         to_seal: &[u8],
-        room: &mut &mut [u8],
     ) -> io::Result<(usize, Progress)> {
         match &mut self.side {
             Side::Caller(side) => {
-                follow(side.process_tls_records(records), opened, to_seal, room, &mut self.outgoing)
+                follow(side.process_tls_records(records), opened, to_seal, &mut self.outgoing)
             }
             Side::Callee(side) => {
-                follow(side.process_tls_records(records), opened, to_seal, room, &mut self.outgoing)
+                follow(side.process_tls_records(records), opened, to_seal, &mut self.outgoing)
             }
         }
     }
@@ -217,16 +193,15 @@ pub(crate) fn withdrawn() -> io::Error {
 
 fn follow<Data>(
     UnbufferedStatus { mut discard, state }: UnbufferedStatus<Data>,
-    opened: &mut Sink,
+    opened: &mut Vec<u8>,
     to_seal: &[u8],
-    room: &mut &mut [u8],
     outgoing: &mut Vec<u8>,
 ) -> io::Result<(usize, Progress)> {
     match state.map_err(invalid_data)? {
         ConnectionState::ReadTraffic(mut traffic) => {
             while let Some(record) = traffic.next_record().transpose().map_err(invalid_data)? {
                 discard += record.discard;
-                opened(record.payload);
+                opened.extend_from_slice(record.payload);
             }
         }
         ConnectionState::EncodeTlsData(mut record) => {
@@ -239,10 +214,7 @@ fn follow<Data>(
         ConnectionState::BlockedHandshake => return Ok((discard, Progress::NeedsBytes)),
         ConnectionState::WriteTraffic(mut traffic) => {
             let needed = to_seal.len() + to_seal.len().div_ceil(64 << 10) * SEALING_OVERHEAD_BYTES;
-            if outgoing.is_empty() && room.len() >= needed + SEALING_OVERHEAD_BYTES {
-                let used = traffic.encrypt(to_seal, room).map_err(invalid_data)?;
-                *room = &mut take(room)[used..];
-            } else if !to_seal.is_empty() {
+            if !to_seal.is_empty() {
                 append(outgoing, needed, |room| match traffic.encrypt(to_seal, room) {
                     Err(EncryptError::InsufficientSize(error)) => Ok(Err(error.required_size)),
                     outcome => outcome.map(Ok).map_err(invalid_data),
