@@ -116,12 +116,13 @@ async fn serve(
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
     let rdma = cards.as_ref().and_then(|cards| cards.rdma.clone());
-    // Packing that needs over half of the processors takes them from the transfers that it should speed up.
-    let transport = listener
-        .secured(security)
-        .packing(config.packing, config.processors / 2)
-        .rdma(rdma)
-        .start(&joined.member, joined.cluster, config.link_bytes_per_s);
+    // The setting may exceed them, since a transfer also waits.
+    let processors = std::thread::available_parallelism().map_or(1, usize::from).min(config.processors);
+    let transport = listener.secured(security).packing(config.packing, processors).rdma(rdma).start(
+        &joined.member,
+        joined.cluster,
+        config.link_bytes_per_s,
+    );
     let transport = transport.map_err(NodeError::doing("accept peers"))?;
     let (links, clock) = (transport.links.clone(), Clock::start());
     spawn_local(links.clone().complete_mesh());

@@ -6,19 +6,20 @@ use std::net::{IpAddr, TcpStream};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tensorkeel_packing::Codes;
 
-/// The raw bytes that one processor packs and sends in a second, or receives and unpacks: journal/packing-fp8.md.
-/// With too few of them to match the link's rate, packing would make a transfer longer.
-const PROCESSOR_BYTES_PER_S: u64 = 3_125_000_000;
-/// So many are worth taking even from a busy machine.
-const CHEAP_PROCESSORS: u64 = 2;
+/// How much of a link's rate one processor can pack bf16 for, and have time for the rest: journal/cost-of-a-byte.md.
+/// At twice this, packing makes a transfer longer.
+const BF16_BYTES_PER_S: u64 = 1_562_500_000;
+/// Packing fp8 costs a third more, and saves under half as much.
+const FP8_BYTES_PER_S: u64 = BF16_BYTES_PER_S / 2;
 
 /// When to send bf16 and fp8 numbers packed. Other bytes always go as they are, and every node reads both forms.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Packing {
     /// Send them as they are.
     Never,
-    /// Unless too few processors are idle to keep up with the link.
+    /// If the node has processors enough for its link.
     #[default]
     Auto,
     /// On any link.
@@ -40,7 +41,7 @@ impl Packing {
 /// Applies the setting to connections.
 pub(crate) struct PackingRule {
     setting: Packing,
-    /// How many transfers may keep busy.
+    /// How many the node has for transfers.
     processors: u64,
     cap_bytes_per_s: Option<u64>,
     /// They are taken to be equally fast.
@@ -65,8 +66,8 @@ impl PackingRule {
         }
     }
 
-    /// `link` keeps what is found out about the socket's interface.
-    pub(crate) fn packs_on(&self, socket: &TcpStream, link: &OnceCell<Option<u64>>) -> bool {
+    /// The codes that are worth their time, if any. `link` keeps what is found out about the socket's interface.
+    pub(crate) fn codes_on(&self, socket: &TcpStream, link: &OnceCell<Option<u64>>) -> Option<Codes> {
         let link_bytes_per_s = || {
             let (local, peer) = (socket.local_addr().ok()?.ip(), socket.peer_addr().ok()?.ip());
             if local == peer || peer.to_canonical().is_loopback() {
@@ -74,27 +75,20 @@ impl PackingRule {
             }
             *self.interfaces.lock().entry(local).or_insert_with(|| interface_bytes_per_s(local))
         };
-        self.packs(|| *link.get_or_init(link_bytes_per_s), idle_processors)
+        self.codes(|| *link.get_or_init(link_bytes_per_s))
     }
 
     /// A link of unknown rate counts as slow. Virtual interfaces report none, and most of them are.
-    fn packs(&self, link_bytes_per_s: impl FnOnce() -> Option<u64>, idle: impl FnOnce() -> u64) -> bool {
+    fn codes(&self, link_bytes_per_s: impl FnOnce() -> Option<u64>) -> Option<Codes> {
         if self.setting != Packing::Auto {
-            return self.setting == Packing::Always;
+            return (self.setting == Packing::Always).then_some(Codes::All);
         }
         let rate = self.cap_bytes_per_s.into_iter().chain(link_bytes_per_s()).min().unwrap_or(0);
-        let needed = rate.saturating_mul(self.rails).div_ceil(PROCESSOR_BYTES_PER_S);
-        needed <= CHEAP_PROCESSORS || needed <= self.processors && needed <= idle()
+        match rate.saturating_mul(self.rails) / self.processors.max(1) {
+            it if it <= FP8_BYTES_PER_S => Some(Codes::All),
+            it => (it <= BF16_BYTES_PER_S).then_some(Codes::Bf16),
+        }
     }
-}
-
-/// Those of the whole machine, over the last minute or so.
-fn idle_processors() -> u64 {
-    // SAFETY: It takes no pointer.
-    let online = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) };
-    u64::try_from(online)
-        .unwrap_or(0)
-        .saturating_sub(rustix::system::sysinfo().loads[0] >> libc::SI_LOAD_SHIFT)
 }
 
 fn interface_bytes_per_s(address: IpAddr) -> Option<u64> {
@@ -112,23 +106,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_link_is_packed_for_however_busy_the_processors_are() {
-        let (slow, fast) = (Some(6_250_000_000), Some(25_000_000_000));
-        let packs = |setting, cap, link| PackingRule::new(setting, 1, cap, 1).packs(|| link, || 0);
+    fn the_slower_of_the_cap_and_the_card_counts_and_an_unknown_link_is_slow() {
+        let (slow, fast) = (Some(625_000_000), Some(25_000_000_000));
+        let codes = |setting, cap, link| PackingRule::new(setting, 1, cap, 1).codes(|| link);
         for (cap, link) in [(None, None), (None, slow), (slow, fast), (fast, slow)] {
-            assert!(packs(Packing::Auto, cap, link) && !packs(Packing::Never, cap, link));
+            assert_eq!(
+                [Packing::Auto, Packing::Never].map(|it| codes(it, cap, link)),
+                [Some(Codes::All), None]
+            );
         }
-        assert!(!packs(Packing::Auto, None, fast) && packs(Packing::Always, None, fast));
+        assert_eq!(
+            [Packing::Auto, Packing::Always].map(|it| codes(it, None, fast)),
+            [None, Some(Codes::All)]
+        );
     }
 
     #[test]
-    fn a_fast_link_is_packed_for_while_enough_processors_are_idle_and_may_be_used() {
-        let packs = |gigabits: u64, processors, idle| {
-            PackingRule::new(Packing::Auto, processors, None, 1)
-                .packs(|| Some(gigabits * 125_000_000), || idle)
+    fn eight_processors_pack_fp8_up_to_50_gbit_and_bf16_up_to_100() {
+        let codes = |gigabits: u64, processors, rails| {
+            PackingRule::new(Packing::Auto, processors, None, rails).codes(|| Some(gigabits * 125_000_000))
         };
-        assert!(packs(200, 16, 8) && packs(400, 16, 100) && packs(800, 32, 100));
-        assert!(!packs(200, 16, 7) && !packs(200, 4, 100) && !packs(800, 16, 100));
+        assert_eq!([50, 100, 200].map(|it| codes(it, 8, 1)), [Some(Codes::All), Some(Codes::Bf16), None]);
+        assert_eq!([codes(200, 16, 1), codes(100, 8, 2), codes(50, 2, 1)], [Some(Codes::Bf16), None, None]);
     }
 
     #[test]

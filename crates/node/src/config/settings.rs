@@ -128,7 +128,7 @@ pub struct Settings {
     #[serde(deserialize_with = "text")]
     pub link_rate: Option<String>,
     /// When to send bf16 and fp8 numbers packed, which is exact and saves 31% and 13%: never, auto or always.
-    /// `auto` packs on links of up to 50 Gbit/s, and on faster ones if enough processors are idle [default: auto]
+    /// `auto` packs bf16 if the node has a processor for each 12.5 Gbit/s of its link, and fp8 if it has two [default: auto]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
     pub packing: Option<String>,
