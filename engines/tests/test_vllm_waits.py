@@ -46,7 +46,7 @@ def request(name, params=None):
             "num_tokens": 40,
         },
         **{"num_preemptions": 0, "skip_reading_prefix_cache": False},
-        **dict.fromkeys(("session_id", "lora_request", "mm_features", "cache_salt")),
+        **dict.fromkeys(("session_id", "lora_request", "mm_features", "cache_salt", "trace_headers")),
     )
 
 

@@ -38,6 +38,14 @@ class CacheHandle:
         """
         return type(self)(self._native.for_request(str(name)))
 
+    def traced(self, request_id: str, traceparent: str | None = None) -> Self:
+        """The same cache for one request, which ``tensorkeel explain request`` can then explain.
+
+        Its sessions and turns inherit that. If the W3C ``traceparent`` is valid and sampled, a node that
+        exports spans puts the request's under it.
+        """
+        return type(self)(self._native.traced(request_id, traceparent))
+
     def by_progress(self) -> Self:
         """The same cache, whose streams are given up when they stall, and never for their length or a queue.
 

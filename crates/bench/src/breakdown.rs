@@ -320,7 +320,8 @@ fn spreads(tails: &[&Turns]) -> Vec<Spread> {
 
 /// Also gives the share of `turns` that have records.
 fn waited_for(turns: &[&TurnRecord], hosts: &[&HostUsage]) -> (Vec<Waited>, f64) {
-    let mut counted_until = HashMap::from_iter(turns.iter().map(|turn| (turn.request_id, None)));
+    let mut counted_until =
+        HashMap::from_iter(turns.iter().map(|turn| (Some(turn.request_id.to_string()), None)));
     let mut calls = Vec::from_iter(hosts.iter().flat_map(|host| &host.calls));
     calls.sort_by_key(|call| call.began_us);
     let mut sums = BTreeMap::<_, f64>::new();
@@ -387,11 +388,11 @@ mod tests {
             let (host, request_id) = (usize::from((n - 1) / 100), n.into());
             TurnRecord { wait_ms: n.into(), phases, host, request_id, ..TurnRecord::default() }
         };
-        let call = |request_id| {
+        let call = |request_id: u64| {
             let node = Some(NodeKey::of(&Name::new("n3").unwrap()));
             let waits = vec![Wait { cause: Cause::Source, node, after_us: 0, took_us: 900_000 }];
             CallRecord {
-                request_id,
+                request_id: Some(request_id.to_string()),
                 call: "resolve".into(),
                 session: None,
                 began_us: 0,

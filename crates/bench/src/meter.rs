@@ -131,7 +131,7 @@ impl Meter {
         let of = async |(place, gauge): (usize, &Gauge)| {
             let since = |earlier: &Totals| end.hosts[place].since(earlier.hosts.get(place));
             let mut calls = gauge.client.with_timeout(STATUS_TIMEOUT * 4).calls().await.unwrap_or_default();
-            calls.retain(|call| call.request_id != 0);
+            calls.retain(|call| call.request_id.is_some());
             let (host, node) = (gauge.host, gauge.client.node());
             let usage =
                 HostUsage { host, node, timed: since(start), whole: since(before), late: since(half), calls };

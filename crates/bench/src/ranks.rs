@@ -90,7 +90,8 @@ impl Cache {
     }
 
     pub(crate) fn traced(&self, request_id: u64) -> Self {
-        Self(self.each(|_, cache| cache.traced(request_id)))
+        let id = request_id.to_string();
+        Self(self.each(|_, cache| if request_id == 0 { cache.clone() } else { cache.traced(&id, None) }))
     }
 
     fn for_request(&self) -> Self {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Part, Partition, Request, Response,
+    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Part, Partition, Request, Response, Trace,
 };
 use tensorkeel_core::{Error, Name, Namespace, Result};
 
@@ -30,12 +30,12 @@ pub struct Client {
     endpoint: Arc<Endpoint>,
     timeout: Duration,
     /// The deadline of the public call that this clone is a part of.
-    call: Option<Deadline>,
+    call: Option<Deadline<()>>,
     pub(crate) fetch_limit: Option<FetchLimit>,
     /// The timeout bounds a stall of its streams, and not their whole fetch.
     pub(crate) goes_by_progress: bool,
     pub(crate) part: Part,
-    pub(crate) request_id: u64,
+    pub(crate) trace: Option<Arc<Trace>>,
     /// Its part, with the name of its engine even if it is the only rank. That may have replicas.
     pub(crate) member: Part,
     /// Another process has its rank too, and that one looks and writes.
@@ -92,7 +92,7 @@ impl Client {
             fetch_limit: None,
             goes_by_progress: false,
             part: Part::WHOLE,
-            request_id: 0,
+            trace: None,
             member: Part::WHOLE,
             is_replica: false,
             request: None,
@@ -127,7 +127,7 @@ impl Client {
 
     /// The same client for the steps of one public call, which begins now. They all have its deadline.
     pub(crate) fn for_one_call(&self) -> Self {
-        Self { call: Some(self.deadline()), ..self.clone() }
+        Self { call: Some(self.deadline().with(())), ..self.clone() }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -240,7 +240,9 @@ impl Client {
     }
 
     pub(crate) fn deadline(&self) -> Deadline {
-        self.call.unwrap_or_else(|| Deadline { request_id: self.request_id, ..Deadline::after(self.timeout) })
+        self.call
+            .unwrap_or_else(|| Deadline::after(self.timeout).with(()))
+            .with(self.trace.as_deref().copied())
     }
 
     /// How many calls the node has yet to answer, of all clones.

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tensorkeel_core::engine::{Handle, Request, Response, Welcome};
+use tensorkeel_core::engine::{Handle, Request, Response, Welcome, own_clock_us};
 use tensorkeel_core::{ClusterId, Error, Result, Stamp};
 use tensorkeel_memory::{Filler, Mapping, Tenancy, VersionLocks};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -103,7 +103,8 @@ impl Connection {
             return Err(Error::shed());
         }
         let deadline_us = deadline.node_us.saturating_sub_signed(self.clock_offset_us);
-        let reply = self.wire.call_changing(request, length.as_ref(), deadline_us, deadline.request_id);
+        let trace = deadline.trace.map(|it| (it, own_clock_us().saturating_sub_signed(self.clock_offset_us)));
+        let reply = self.wire.call_changing(request, length.as_ref(), deadline_us, trace);
         let reply = reply.map_err(|lost| self.explain(&lost, effect))?;
         Ok(async move {
             let outcome = timeout_at(deadline.at, reply).await.unwrap_or_else(|_| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::own_clock_us;
+use tensorkeel_core::engine::{Trace, own_clock_us};
 use tokio::time::Instant;
 
 /// Longer timeouts are cut to this, so that adding one to a clock cannot overflow.
@@ -12,13 +12,20 @@ const NODE_LEAD: Duration = Duration::from_millis(50);
 
 /// The end of one public call, however many messages it takes.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Deadline {
+pub(crate) struct Deadline<T = Option<Trace>> {
     pub(crate) at: Instant,
     pub(crate) timeout: Duration,
     /// A little before `at`, because the node's answer says more than a timeout here can.
     pub(crate) node_us: u64,
     /// It goes with each of those messages too. See [`crate::Cache::traced`].
-    pub(crate) request_id: u64,
+    pub(crate) trace: T,
+}
+
+impl<T> Deadline<T> {
+    /// A client keeps its call's deadline without the trace, which is large and which it has already.
+    pub(crate) fn with<U>(self, trace: U) -> Deadline<U> {
+        Deadline { at: self.at, timeout: self.timeout, node_us: self.node_us, trace }
+    }
 }
 
 impl Deadline {
@@ -26,7 +33,7 @@ impl Deadline {
         let timeout = timeout.min(LONGEST);
         let now = Duration::from_micros(own_clock_us());
         let node = now + timeout - NODE_LEAD.min(timeout / 10);
-        Self { at: Instant::now() + timeout, timeout, node_us: node.as_micros() as u64, request_id: 0 }
+        Self { at: Instant::now() + timeout, timeout, node_us: node.as_micros() as u64, trace: None }
     }
 
     /// Runs a step that writes nothing. `what` completes "timed out while".

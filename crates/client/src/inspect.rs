@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use tensorkeel_core::engine::{
-    AdminRequest, CallRecord, InspectRequest, InspectResponse, Request, Response, Timings,
+    AdminRequest, CallRecord, InspectRequest, InspectResponse, Request, RequestId, RequestStories, Response,
+    Timings, Trace,
 };
-use tensorkeel_core::inspect::{Description, Overview, SessionStory};
+use tensorkeel_core::inspect::{Description, Event, Overview, SessionStory};
 use tensorkeel_core::{Name, Namespace, Result, SessionId};
 
 use crate::connection::{Effect, answered};
@@ -21,6 +22,19 @@ impl Client {
     pub async fn explain(&self, namespace: &str, session: &str) -> Result<SessionStory> {
         let session = SessionId { name: Name::new(session)?, namespace: Namespace::new(namespace)? };
         answered!(self.inspect(InspectRequest::Session(session)).await?, InspectResponse::Session(it) => it)
+    }
+
+    /// What any node remembers of sessions of this name, the newest first. The node asks every peer. Only for administrators.
+    pub async fn events_of(&self, session: &SessionId) -> Result<Vec<Event>> {
+        answered!(self.inspect(InspectRequest::Events(session.clone())).await?, InspectResponse::Events(all) => all)
+    }
+
+    /// The slowest of the [traced](Cache::traced) requests whose ids contain `id`, of one `tenant` or of all.
+    ///
+    /// The node asks every peer. Only for administrators.
+    pub async fn requests(&self, id: &str, tenant: Option<&str>) -> Result<RequestStories> {
+        let request = InspectRequest::Requests(RequestId::new(id).into(), tenant.map(Name::new).transpose()?);
+        answered!(self.inspect(request).await?, InspectResponse::Requests(all) => all)
     }
 
     /// What engines have said of their namespaces in the last minute. The node asks every peer.
@@ -47,11 +61,13 @@ impl Client {
 }
 
 impl Cache {
-    /// The same cache, whose calls have this number in [`Client::calls`]. Its sessions, turns and streams inherit it.
+    /// The same cache for one request, which [`Client::requests`] can then explain. Its sessions, turns and streams inherit that.
+    ///
+    /// If the W3C `traceparent` is valid and sampled, a node that exports spans puts the request's under it.
     #[must_use]
-    pub fn traced(&self, request_id: u64) -> Self {
+    pub fn traced(&self, request_id: &str, traceparent: Option<&str>) -> Self {
         let mut traced = self.clone();
-        traced.client.request_id = request_id;
+        traced.client.trace = Some(Trace::new(request_id, traceparent).into());
         traced
     }
 

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 use tensorkeel_core::engine::{
-    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, PinId, Request, Response, View, WeightsResponse,
+    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, PinId, Request, Response, Trace, View, WeightsResponse,
 };
 use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::Interest;
@@ -137,7 +137,7 @@ impl Wire {
     /// Sends a request, with any that were lingering: now if the node has no other to answer, and
     /// otherwise as soon as its reply is awaited or dropped.
     pub(crate) fn call(&self, request: Request, deadline_us: u64) -> Result<Reply<'_>, Lost> {
-        self.call_changing(request, None, deadline_us, 0)
+        self.call_changing(request, None, deadline_us, None)
     }
 
     /// The same. If it is an append, `length` learns its fate.
@@ -146,7 +146,7 @@ impl Wire {
         mut request: Request,
         length: Option<&Arc<Length>>,
         deadline_us: u64,
-        request_id: u64,
+        trace: Option<(Trace, u64)>,
     ) -> Result<Reply<'_>, Lost> {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
@@ -160,7 +160,7 @@ impl Wire {
         let is_postponed = state.shedding.postpones(&request);
         let is_cancellable = request.is_cancellable();
         let start = state.sent_total + state.backlog() as u64;
-        let id = state.enqueue(request, deadline_us, request_id);
+        let id = state.enqueue(request, deadline_us, trace);
         let end = state.sent_total + state.backlog() as u64;
         state.changes.extend(change.map(|change| (id, change)));
         state.waiting.insert(id, Waiter { reply, start, end, is_cancellable });
@@ -183,7 +183,9 @@ impl Wire {
     }
 
     /// Ends the pin of `view`: with the next call, or else the sooner the more memory is at stake.
-    pub(crate) fn release(&self, view: &View) {
+    ///
+    /// If the engine has told which blocks it `loaded`, the node is told how many.
+    pub(crate) fn release(&self, view: &View, loaded: Option<u32>) {
         self.pins.remove(view.pin);
         if view.pin == PinId::NONE {
             return;
@@ -191,7 +193,8 @@ impl Wire {
         let mut state = self.state.lock();
         state.released_bytes += view.bytes;
         let linger = if state.released_bytes <= LONG_LINGER_BYTES { LONG_LINGER } else { LINGER };
-        self.post_within(&mut state, Request::Release(view.pin), linger);
+        let release = loaded.map_or(Request::Release(view.pin), |it| Request::ReleaseLoaded(view.pin, it));
+        self.post_within(&mut state, release, linger);
     }
 
     /// Sends what is waiting for a call to carry it.
@@ -200,7 +203,7 @@ impl Wire {
     }
 
     fn post_within(&self, state: &mut State, request: Request, linger: Duration) {
-        state.enqueue(request, u64::MAX, 0);
+        state.enqueue(request, u64::MAX, None);
         self.flush_within(state, linger);
     }
 
@@ -301,7 +304,7 @@ impl Wire {
 
     fn give_back(&self, outcome: Outcome) {
         match outcome {
-            Ok(Ok(Response::View(view) | Response::Taken(view, _))) => self.release(&view),
+            Ok(Ok(Response::View(view) | Response::Taken(view, _))) => self.release(&view, None),
             Ok(Ok(Response::Weights(WeightsResponse::Opened(opened)))) => {
                 self.post(Request::Release(opened.pin))
             }
@@ -323,9 +326,9 @@ impl State {
         self.outbox.len() - self.sent
     }
 
-    fn enqueue(&mut self, request: Request, deadline_us: u64, request_id: u64) -> u64 {
+    fn enqueue(&mut self, request: Request, deadline_us: u64, trace: Option<(Trace, u64)>) -> u64 {
         self.next_id += 1;
-        self.protocol.encode(&Call { id: self.next_id, deadline_us, request_id, request }, &mut self.outbox);
+        self.protocol.encode(&Call { id: self.next_id, deadline_us, trace, request }, &mut self.outbox);
         self.next_id
     }
 

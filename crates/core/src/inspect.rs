@@ -88,7 +88,7 @@ pub struct Hits {
     pub tenant: String,
     /// Blocks, for each [`Origin`].
     pub blocks: [u64; 3],
-    /// The tokens in them, where the namespace says how many a block has.
+    /// The tokens in those that engines have loaded and then released, where the namespace says how many a block has.
     pub tokens: u64,
 }
 

@@ -207,6 +207,9 @@ async fn serve(
     });
     let inspector =
         Inspector::start(config.name.clone(), admin.clone(), weights.clone(), steering.policies.clone());
+    if let Some(collector) = config.otlp_traces_endpoint.clone() {
+        inspector.export_spans(collector).map_err(NodeError::doing("export spans"))?;
+    }
     if let Some(http) = &http {
         http.attach(inspector.clone());
     }

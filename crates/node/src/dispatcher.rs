@@ -16,6 +16,7 @@ use crate::saves::Saves;
 use crate::steering::Steering;
 use crate::store::{Store, Watches};
 use crate::turns::Turns;
+use crate::waits;
 use crate::weights::Weights;
 
 const STOPPING: &str = "this node is stopping: use another";
@@ -55,6 +56,7 @@ impl Service for Dispatcher {
 
 impl Dispatcher {
     async fn answer(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
+        waits::concerns(&request);
         let call = Activity::begin(&request);
         let read = self.inspector.hits.begin(engine, &request);
         let result = self.admit_and_route(engine, request, deadline).await;
@@ -125,6 +127,7 @@ impl Dispatcher {
             | Request::Discard(_)
             | Request::Cancel(_)
             | Request::Release(_)
+            | Request::ReleaseLoaded(..)
             | Request::Verify(..) => {
                 unreachable!("`engines` answers these itself")
             }

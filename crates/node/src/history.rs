@@ -10,6 +10,8 @@ use tensorkeel_core::inspect::{Event, EventKind};
 use tensorkeel_core::{Namespace, NodeId, SessionId, ShardId};
 use tensorkeel_protocol::directory::Topology;
 
+use crate::waits;
+
 const KEPT_OF_EACH_KIND: usize = 2048;
 /// Frees are routine, so every node pays for a full queue of them.
 const KEPT_FREES: usize = 256;
@@ -17,8 +19,19 @@ const KEPT_FREES: usize = 256;
 /// What this node remembers.
 #[derive(Default)]
 pub(crate) struct History {
-    notes: RefCell<BTreeMap<EventKind, VecDeque<(Instant, Note)>>>,
+    notes: RefCell<BTreeMap<EventKind, VecDeque<Entry>>>,
     lost_key_blocks: Cell<u64>,
+}
+
+/// With the number of the request in whose call it was made, or zero.
+type Entry = (Instant, Note, u64);
+
+/// Which notes are wanted.
+#[derive(Clone, Copy)]
+pub(crate) enum About<'a> {
+    Anything,
+    Session(&'a SessionId),
+    Request(u64),
 }
 
 /// Something that has happened here.
@@ -50,30 +63,32 @@ impl History {
         if let Note::MissedKeys { blocks, is_shed: false, .. } = note {
             self.lost_key_blocks.update(|lost| lost + u64::from(blocks));
         }
+        let request = waits::request();
+        if let (Some(request), Note::MissedKeys { is_shed: false, .. }) = (&request, &note) {
+            request.note_lost_keys();
+        }
         let mut kinds = self.notes.borrow_mut();
         let notes = kinds.entry(note.kind()).or_default();
         let kept = if note.kind() == EventKind::Free { KEPT_FREES } else { KEPT_OF_EACH_KIND };
         if notes.len() == kept {
             notes.pop_front();
         }
-        notes.push_back((Instant::now(), note));
+        notes.push_back((Instant::now(), note, request.map_or(0, |it| it.number)));
     }
 
-    /// The last `each` of every kind, about one session or about anything. `me` is this node.
-    pub(crate) fn latest(
-        &self,
-        each: usize,
-        about: Option<&SessionId>,
-        me: NodeId,
-        topology: &Topology,
-    ) -> Vec<Event> {
-        let event = |(at, note): &(Instant, Note)| Event {
+    /// The last `each` of every kind, `about` something. `me` is this node.
+    pub(crate) fn latest(&self, each: usize, about: About, me: NodeId, topology: &Topology) -> Vec<Event> {
+        let event = |(at, note, _): &Entry| Event {
             unix_ms: unix_ms(SystemTime::now() - at.elapsed()),
             kind: note.kind(),
             session: note.session().cloned(),
             text: note.tell(me, topology),
         };
-        let concerns = |(_, note): &&(Instant, Note)| about.is_none() || note.session() == about;
+        let concerns = |(_, note, request): &&Entry| match about {
+            About::Anything => true,
+            About::Session(session) => note.session() == Some(session),
+            About::Request(number) => *request == number,
+        };
         let kinds = self.notes.borrow();
         kinds.values().flat_map(|notes| notes.iter().rev().filter(concerns).take(each)).map(event).collect()
     }
@@ -192,8 +207,11 @@ mod tests {
         (0..3 * KEPT_OF_EACH_KIND).for_each(|_| history.note(Note::Pulled(id("busy"), None)));
 
         let latest = |about| history.latest(usize::MAX, about, me, &Topology::default());
-        assert_eq!(latest(None).len(), KEPT_OF_EACH_KIND + 1);
+        assert_eq!(latest(About::Anything).len(), KEPT_OF_EACH_KIND + 1);
         let rare = id("rare");
-        assert_eq!(latest(Some(&rare)).iter().map(|event| event.kind).collect::<Vec<_>>(), [EventKind::Miss]);
+        assert_eq!(
+            latest(About::Session(&rare)).iter().map(|event| event.kind).collect::<Vec<_>>(),
+            [EventKind::Miss]
+        );
     }
 }

@@ -5,19 +5,28 @@
 //!
 //! All calls add to the totals. Of those that have waited, the latest are kept, apart by their length, so that many quick
 //! calls do not push out a slow one. All of it belongs to the control thread: it takes no lock, sets no timer and sends nothing.
+//!
+//! A call with a trace also adds to its [request](requests), and may be [exported](exports).
 
-use std::cell::RefCell;
+pub(crate) mod exports;
+pub(crate) mod requests;
+
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::{Duration, SystemTime};
 
 use smallvec::SmallVec;
 pub(crate) use tensorkeel_core::engine::Cause;
-use tensorkeel_core::engine::{CallRecord, Timings, Wait};
+use tensorkeel_core::engine::{CallRecord, Miss, Outcome, Request, Response, Timings, Trace, Wait};
 use tensorkeel_core::inspect::Histogram;
-use tensorkeel_core::{NodeId, Slot};
+use tensorkeel_core::{Namespace, NodeId, Result, Slot, Tenant};
 use tokio::time::Instant;
 
+use self::requests::{Role, Story};
+
+/// The kind of a call that nothing describes.
+const OTHER: &str = "other";
 /// The calls that took under 1 ms, under 4 ms and so on are kept apart. The last class begins at about a second.
 const CLASSES: usize = 7;
 const KEPT_OF_EACH_CLASS: usize = 128;
@@ -25,6 +34,8 @@ const KEPT_OF_EACH_CLASS: usize = 128;
 const MAX_NAMED_WAITS: usize = 8;
 /// Anything shorter was no wait. It was ready at once.
 const LEAST_WAIT: Duration = Duration::from_micros(5);
+/// Every call spends less than this in its socket.
+const LEAST_SOCKET_WAIT: Duration = Duration::from_millis(1);
 
 tokio::task_local!(static CURRENT: Option<Rc<Call>>);
 thread_local!(static LOG: RefCell<Log> = RefCell::new(Log::new()));
@@ -42,11 +53,17 @@ pub(crate) struct Waiting {
 pub(crate) type Reason = (Cause, Option<NodeId>);
 
 /// A call under way. It ends with the last of its scopes.
-struct Call(RefCell<Record>);
+struct Call {
+    record: RefCell<Record>,
+    trace: Option<Trace>,
+    role: Cell<Role>,
+    outcome: RefCell<Outcome>,
+}
 
 #[derive(Clone)]
 struct Record {
-    request_id: u64,
+    /// A request is remembered for as long as any of its calls is.
+    request: Option<Rc<Story>>,
     kind: &'static str,
     session: Option<Slot>,
     began: Instant,
@@ -61,11 +78,26 @@ struct Log {
     calls: [VecDeque<Record>; CLASSES],
 }
 
-/// Runs `work` as a new call.
-pub(crate) fn scope<F: Future>(request_id: u64, work: F) -> impl Future<Output = F::Output> {
-    let (now, waits) = (Instant::now(), SmallVec::new());
-    let record = Record { request_id, kind: "other", session: None, began: now, until: now, waits };
-    CURRENT.scope(Some(Rc::new(Call(record.into()))), work)
+/// Runs `work` as a new call. With its `trace` comes how long ago the engine made it.
+pub(crate) fn scope<F: Future>(trace: Option<(Trace, Duration)>, work: F) -> impl Future<Output = F::Output> {
+    let now = Instant::now();
+    let late = trace.map(|(_, late)| late).filter(|late| *late >= LEAST_SOCKET_WAIT);
+    let began = late.and_then(|late| now.checked_sub(late)).unwrap_or(now);
+    let waits =
+        late.map(|_| Wait { cause: Cause::Socket, node: None, after_us: 0, took_us: us(now - began) });
+    let record = Record {
+        request: None,
+        kind: OTHER,
+        session: None,
+        began,
+        until: now,
+        waits: waits.into_iter().collect(),
+    };
+    let (role, outcome) = Default::default();
+    CURRENT.scope(
+        Some(Rc::new(Call { record: record.into(), trace: trace.map(|it| it.0), role, outcome })),
+        work,
+    )
 }
 
 /// Runs `work` as a part of the present call, even after that has been answered.
@@ -76,9 +108,61 @@ pub(crate) fn continued<F: Future>(work: F) -> impl Future<Output = F::Output> {
 /// Says what the present call is.
 pub(crate) fn describe(kind: &'static str, session: Option<Slot>) {
     if let Some(call) = current() {
-        let mut record = call.0.borrow_mut();
+        let mut record = call.record.borrow_mut();
         (record.kind, record.session) = (kind, session);
     }
+}
+
+/// Says what the present call asks.
+pub(crate) fn concerns(request: &Request) {
+    let Some(call) = current().filter(|call| call.trace.is_some()) else { return };
+    call.role.set(Role::of(request));
+    if let Some((namespace, session)) = requests::subject_of(request) {
+        belongs_to(&namespace);
+        self::request().zip(session).into_iter().for_each(|(story, session)| story.note_session(session));
+    }
+}
+
+/// Says the present call's namespace. Only then does it join its request, since two tenants may choose one id.
+pub(crate) fn belongs_to(namespace: &Namespace) {
+    if let Some(call) = current()
+        && let Some(trace) = &call.trace
+    {
+        call.record.borrow_mut().request.get_or_insert_with(|| Story::join(trace, namespace));
+    }
+}
+
+/// The request that the present call has joined.
+pub(crate) fn request() -> Option<Rc<Story>> {
+    current()?.record.borrow().request.clone()
+}
+
+/// The present call gives so many blocks from each origin.
+pub(crate) fn note_found(found: [u32; 3], missed: Option<(u32, Miss)>) {
+    if let Some((call, story)) = current().zip(request()) {
+        let missed = missed.map(|(blocks, why)| (blocks, story.explain(why)));
+        call.outcome.borrow_mut().add(&Outcome { found, missed, error: None });
+    }
+}
+
+/// The present call is answered thus.
+pub(crate) fn note_answer(answer: &Result<Response>) {
+    let Some(call) = current().filter(|call| call.trace.is_some()) else { return };
+    match (answer, call.role.get()) {
+        (Err(error), _) => call.outcome.borrow_mut().error = Some(error.clone()),
+        (&Ok(Response::Count(found)), Role::Counts(keys)) if found < keys => {
+            note_found([0; 3], Some((keys - found, Miss::Unknown)));
+        }
+        _ => {}
+    }
+}
+
+/// Drops all that is remembered of a tenant's requests.
+pub(crate) fn forget(tenant: &Tenant) {
+    let is_its = |story: &Story| Tenant::of(&story.namespace).as_ref() == Some(tenant);
+    requests::forget(is_its);
+    let is_kept = |call: &Record| !call.request.as_deref().is_some_and(is_its);
+    LOG.with_borrow_mut(|log| log.calls.iter_mut().for_each(|calls| calls.retain(is_kept)));
 }
 
 /// The present call waits from now on.
@@ -102,12 +186,11 @@ pub(crate) fn timings() -> Timings {
 
 /// The calls that are remembered.
 pub(crate) fn calls() -> Vec<CallRecord> {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let show = |record: &Record| CallRecord {
-        request_id: record.request_id,
+        request_id: record.request.as_ref().map(|it| it.id.to_string()),
         call: record.kind.into(),
         session: record.session,
-        began_us: us(now.saturating_sub(record.began.elapsed())),
+        began_us: unix_us(record.began),
         took_us: us(record.until - record.began),
         waits: record.waits.to_vec(),
     };
@@ -128,29 +211,29 @@ impl Drop for Waiting {
         else {
             return;
         };
-        let (Record { began, until, waits, .. }, now) = (&mut *call.0.borrow_mut(), Instant::now());
+        let (Record { began, until, waits, .. }, now) = (&mut *call.record.borrow_mut(), Instant::now());
         let ((cause, node), since) = (self.reason, since.max(*until));
         if now - since < LEAST_WAIT {
             return;
         }
-        let place_of = |node| waits.iter().position(|wait| (wait.cause, wait.node) == (cause, node));
-        let node =
-            node.map(|it| it.key).filter(|&it| waits.len() < MAX_NAMED_WAITS || place_of(Some(it)).is_some());
-        match place_of(node) {
-            Some(place) => waits[place].took_us += us(now - since),
-            None => waits.push(Wait { cause, node, after_us: us(since - *began), took_us: us(now - since) }),
-        }
+        let node = node.map(|it| it.key);
+        add(waits, Wait { cause, node, after_us: us(since - *began), took_us: us(now - since) });
         *until = now;
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        let record = self.0.get_mut();
+        let (record, outcome) = (self.record.get_mut(), self.outcome.get_mut());
+        if record.waits.is_empty() && record.request.is_none() {
+            return;
+        }
+        let (request, waits) = (record.request.take(), std::mem::take(&mut record.waits));
+        let record = Record { request, until: Instant::now(), waits, ..*record };
+        record.request.iter().for_each(|story| story.end_call(&record, self.role.get(), outcome));
         if record.waits.is_empty() {
             return;
         }
-        let record = Record { until: Instant::now(), waits: std::mem::take(&mut record.waits), ..*record };
         let class = (record.until - record.began).as_millis().checked_ilog(4).map_or(0, |power| power + 1);
         // A thread that ends may have dropped its log before its calls.
         let _ = LOG.try_with(|log| {
@@ -168,6 +251,21 @@ impl Drop for Call {
     }
 }
 
+/// Adds `wait` to the one for the same thing, if there is one.
+fn add(waits: &mut SmallVec<[Wait; 1]>, wait: Wait) {
+    let place_of = |node| waits.iter().position(|it| (it.cause, it.node) == (wait.cause, node));
+    let node = wait.node.filter(|&it| waits.len() < MAX_NAMED_WAITS || place_of(Some(it)).is_some());
+    match place_of(node) {
+        Some(place) => waits[place].took_us += wait.took_us,
+        None => waits.push(Wait { node, ..wait }),
+    }
+}
+
+/// When that was, in microseconds since 1970.
+fn unix_us(time: Instant) -> u64 {
+    us(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(time.elapsed()))
+}
+
 fn current() -> Option<Rc<Call>> {
     CURRENT.try_with(Clone::clone).ok().flatten()
 }
@@ -183,9 +281,17 @@ mod tests {
 
     use super::*;
 
-    async fn wait(cause: Cause, node: u64, ms: u64) {
+    pub(super) async fn wait(cause: Cause, node: u64, ms: u64) {
         let _wait = begin(cause, Some(NodeId { key: NodeKey(node), incarnation: Incarnation(1) }));
         sleep(Duration::from_millis(ms)).await;
+    }
+
+    /// Runs `work` as a call of this request.
+    pub(super) fn scope<F: Future>(request: u64, work: F) -> impl Future<Output = F::Output> {
+        super::scope(Some((Trace::new(&request.to_string(), None), Duration::ZERO)), async {
+            belongs_to(&Namespace::new("model").unwrap());
+            work.await
+        })
     }
 
     fn waits_of(call: &CallRecord) -> Vec<(Cause, Option<u64>, u64)> {
@@ -204,7 +310,7 @@ mod tests {
         tokio::join!(scope(7, call), wait(Cause::Peer, 4, 30), scope(8, async {}));
 
         let [call] = &calls()[..] else { panic!("{:?}", calls()) };
-        assert_eq!((call.request_id, call.took_us), (7, 72_000));
+        assert_eq!((call.request_id.as_deref(), call.took_us), (Some("7"), 72_000));
         assert_eq!(
             waits_of(call),
             [(Cause::Owner, Some(1), 15), (Cause::Source, Some(2), 20), (Cause::Drive, Some(3), 30)]
@@ -236,7 +342,7 @@ mod tests {
         }
 
         let calls = calls();
-        let waits = waits_of(calls.iter().find(|call| call.request_id == 7).unwrap());
+        let waits = waits_of(calls.iter().find(|call| call.request_id.as_deref() == Some("7")).unwrap());
         assert_eq!((calls.len(), waits.len()), (KEPT_OF_EACH_CLASS + 1, MAX_NAMED_WAITS + 1));
         assert_eq!(waits.last(), Some(&(Cause::Source, None, 920)));
     }

@@ -12,7 +12,9 @@ fn a_module_uses_only_the_layers_below_it() {
     for (depth, layer) in layers.iter().enumerate() {
         for module in layer {
             let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src").join(module);
-            let source = source_of(&if path.is_dir() { path } else { path.with_extension("rs") });
+            let parts = [path.with_extension("rs"), path].into_iter().filter(|part| part.exists());
+            let source: String = parts.map(|part| source_of(&part)).collect();
+            assert!(!source.is_empty(), "there is no module `{module}`");
             for other in layers[..=depth].iter().flatten().filter(|other| *other != module) {
                 assert!(!source.contains(&format!("crate::{other}::")), "`{module}` uses `{other}`");
             }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 use tensorkeel_core::engine::default_socket;
 
 use crate::arguments::{self, Count, FetchLimit, Timeout};
@@ -103,6 +104,15 @@ impl Cache {
 
     fn for_request(&self, name: &str) -> PyResult<Self> {
         Ok(Self(Local::new(self.0.get()?.for_request(name).or_raise()?)))
+    }
+
+    fn traced(
+        &self,
+        request_id: &Bound<'_, PyString>,
+        traceparent: Option<&Bound<'_, PyString>>,
+    ) -> PyResult<Self> {
+        let traceparent = traceparent.map(|it| it.to_string_lossy());
+        Ok(Self(Local::new(self.0.get()?.traced(&request_id.to_string_lossy(), traceparent.as_deref()))))
     }
 
     fn open(&self, name: String, timeout: Timeout) -> PyResult<Call> {

@@ -10,6 +10,7 @@ const EXAMPLES: &[&str] = &[
     "node --memory 300GB --etcd-endpoints etcd-0:2379,etcd-1:2379,etcd-2:2379 --certs certs/node",
     "status --json",
     "explain session agent-7 --namespace smol@2/bf16/tp0",
+    "explain request chatcmpl-8d1f",
     "explain misses",
     "explain model org/smol@latest",
     "bench turns.jsonl --verify all",
@@ -70,7 +71,7 @@ mod tests {
     use super::*;
     use crate::Cli;
 
-    const DOCUMENTS: [&str; 9] = [
+    const DOCUMENTS: [&str; 10] = [
         include_str!("../../../docs/checks.md"),
         include_str!("../../../docs/configuration.md"),
         include_str!("../../../docs/monitoring.md"),
@@ -79,6 +80,7 @@ mod tests {
         include_str!("../../../docs/routers.md"),
         include_str!("../../../docs/runbook.md"),
         include_str!("../../../docs/security.md"),
+        include_str!("../../../docs/tracing.md"),
         include_str!("../../../docs/weights.md"),
     ];
 

@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeVar
 import tensorkeel as tk
 from tensorkeel._types import Buffer
 from tensorkeel.engines.joined import Joined
-from tensorkeel.engines.layer import Layer, Request
+from tensorkeel.engines.layer import Layer, Request, Trace
 
 T = TypeVar("T")
 
@@ -41,6 +41,7 @@ class Context:
         writes: bool = True,
         fetches: bool = True,
         request: object = None,
+        trace: Trace | None = None,
     ) -> None:
         self.stored = 0
         """How many blocks from the start need not be saved."""
@@ -53,9 +54,9 @@ class Context:
         self._follows_turn = writes and layer.is_replica
         if request is None and layer.shares_lookups:
             raise ValueError("several ranks must name their request")
-        self._request = Request(request)
+        self._request = Request(request, trace)
         # The way to a state may lead through another version of the prefix, which is not used.
-        self._checkpoints = Request(f"{request} checkpoints")
+        self._checkpoints = Request(f"{request} checkpoints", trace)
         self._turn: tk.Turn | None = None
         self._keys = tk.Keys()
         self._saved_keys: list[bytes] = []
@@ -139,7 +140,7 @@ class Context:
                 after = (
                     self._saved_keys[saved - 1] if saved else self._keys[position - 1] if position else None
                 )
-                return cache.put(keys, buffers, after=after, timeout=timeout)
+                return self._request.traced(cache).put(keys, buffers, after=after, timeout=timeout)
             return turn.append(keys, buffers, at=position, timeout=timeout)
 
         if not self.accepts(position):

@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import tensorkeel as tk
 from tensorkeel._types import StrPath
@@ -25,21 +25,32 @@ _FAILURES = (tk.Error, ValueError)
 logger = logging.getLogger("tensorkeel")
 
 
+class Trace(NamedTuple):
+    """How operators know a request. See `tensorkeel.Cache.traced`."""
+
+    request_id: str
+    traceparent: str | None = None
+
+
 class Request:
     """Something for which all ranks make the same lookups, under a ``name`` that the engine uses only once.
 
     They get one version of each block in it. When the first rank drops it, the others wait for it no longer.
     """
 
-    def __init__(self, name: object) -> None:
-        self._name = name
+    def __init__(self, name: object, trace: Trace | None = None) -> None:
+        self._name, self._trace = name, trace
         self._caches: dict[str, tk.Cache] = {}
 
     def within(self, cache: tk.Cache) -> tk.Cache:
         """The form of ``cache`` for this request."""
         if (namespace := cache.namespace) not in self._caches:
-            self._caches[namespace] = cache.for_request(f"{namespace} {self._name}")
+            self._caches[namespace] = self.traced(cache).for_request(f"{namespace} {self._name}")
         return self._caches[namespace]
+
+    def traced(self, cache: tk.Cache) -> tk.Cache:
+        """The form for its calls that are no lookups."""
+        return cache.traced(*self._trace) if self._trace else cache
 
 
 class Layer:

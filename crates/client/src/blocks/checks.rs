@@ -68,6 +68,9 @@ impl Blocks {
             end = self.start_of_chunk(position);
         }
         let (spans, missed) = (self.spans(start..end), (positions.len() - (start..end).len()) as u32);
+        if self.0.checking == Checking::OnLoad {
+            self.note_loaded(&spans);
+        }
         self.derived_as(View { spans, missed, arriving: 0, shed: false, ..self.0.view }, Checking::Upfront)
     }
 
@@ -160,12 +163,7 @@ impl Blocks {
     /// The request that has the node check the block at `position`.
     pub(crate) fn doubt(&self, position: u32) -> Request {
         let manifest = self.span_of(position).manifest;
-        let has_it = |source: &&Self| source.0.view.spans.iter().any(|span| span.manifest == manifest);
-        let mut pinned = self;
-        while let Some(part) = pinned.0.sources.iter().find(has_it) {
-            pinned = part;
-        }
-        Request::Verify(pinned.0.view.pin, manifest)
+        Request::Verify(self.pinning(manifest).0.view.pin, manifest)
     }
 }
 

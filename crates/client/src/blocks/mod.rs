@@ -5,6 +5,7 @@ mod checks;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{Part, PinId, Span, View};
@@ -38,6 +39,8 @@ struct Pinned {
     /// Whether the first missed block is there, but of another number of ranks.
     ends_at_foreign: bool,
     checking: Checking,
+    /// How many blocks of its own pin [`Blocks::checked`] has given.
+    loaded: AtomicU32,
 }
 
 impl Blocks {
@@ -123,6 +126,17 @@ impl Blocks {
         (self.0.view.clone(), pins)
     }
 
+    /// The view that pins the chunk with this `manifest`.
+    fn pinning(&self, manifest: u64) -> &Self {
+        let has_it = |source: &&Self| source.0.view.spans.iter().any(|span| span.manifest == manifest);
+        self.0.sources.iter().find(has_it).map_or(self, |source| source.pinning(manifest))
+    }
+
+    /// The engine takes the blocks in `spans`. The node hears of that with their release.
+    fn note_loaded(&self, spans: &[Span]) {
+        spans.iter().for_each(|it| _ = self.pinning(it.manifest).0.loaded.fetch_add(it.blocks, Relaxed));
+    }
+
     /// The same, with all the rest of `wanted` blocks missed unless more are arriving. The node counts only the keys that fit in a call.
     pub(crate) fn out_of(self, wanted: u32) -> Self {
         let missed = wanted.saturating_sub(self.len());
@@ -194,6 +208,7 @@ impl Blocks {
             view,
             sources,
             ends_at_foreign: false,
+            loaded: AtomicU32::new(0),
             checking,
         }))
     }
@@ -323,7 +338,8 @@ impl fmt::Debug for Blocks {
 impl Drop for Pinned {
     fn drop(&mut self) {
         if self.sources.is_empty() {
-            self.connection.wire.release(&self.view);
+            let loaded = (self.checking == Checking::OnLoad).then(|| *self.loaded.get_mut());
+            self.connection.wire.release(&self.view, loaded);
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{RequestId, RequestStories};
 use crate::SessionId;
-use crate::inspect::{Description, Overview, SessionStory};
+use crate::inspect::{Description, Event, Overview, SessionStory};
 
 /// What an operator can ask to see.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,10 @@ pub enum InspectRequest {
     Describe(crate::Namespace, Description),
     /// What engines have lately told any node of their namespaces.
     Descriptions,
+    /// The requests whose ids contain this text, of one tenant or of all. Only for administrators.
+    Requests(Box<RequestId>, Option<crate::Name>),
+    /// What any node remembers of this session, also of an earlier one of its name.
+    Events(SessionId),
 }
 
 /// The answer to an [`InspectRequest`].
@@ -29,4 +34,8 @@ pub enum InspectResponse {
     Noted,
     /// Each with its namespace, which has no tenant.
     Descriptions(std::collections::BTreeMap<String, Description>),
+    /// The slowest of the requests.
+    Requests(RequestStories),
+    /// The newest first.
+    Events(Vec<Event>),
 }

@@ -18,6 +18,7 @@ mod rank;
 mod session;
 mod socket;
 mod timings;
+mod trace;
 mod watch;
 mod weights;
 
@@ -45,6 +46,7 @@ pub use rank::Rank;
 pub use session::{Append, Certainty, Fork, Handle, Outline, Overlap, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use timings::{CallRecord, Cause, Timings, Wait};
+pub use trace::{Miss, Outcome, ParentSpan, RequestId, RequestStep, RequestStories, RequestStory, Trace};
 pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
@@ -99,8 +101,8 @@ pub struct Call {
     /// When the engine stops waiting, in microseconds of the machine's `CLOCK_MONOTONIC`: see [`clock_offset_us`].
     /// It is absolute so that a node that was paused does not start what its caller has given up.
     pub deadline_us: u64,
-    /// The engine's number for the request that this call is a part of, or zero. It only labels a [`CallRecord`].
-    pub request_id: u64,
+    /// The engine's request that this call is a part of, and when the call was made, on the same clock.
+    pub trace: Option<(Trace, u64)>,
     /// What is asked.
     pub request: Request,
 }
@@ -129,7 +131,7 @@ pub enum Request {
     Reserve(Vec<u32>, Option<SessionId>, Option<Namespace>),
     /// Gives back a reservation that will not be used. Not answered.
     Discard(DraftId),
-    /// Ends a view. Not answered.
+    /// Ends a view, all of which the engine may have used. Not answered.
     Release(PinId),
     /// About a session.
     Session(SessionRequest),
@@ -163,6 +165,8 @@ pub enum Request {
     Cancel(u64),
     /// Whether bytes of any chunk have reached the node within this time. Answered by [`Response::HasProgressed`].
     HasProgressed(Duration),
+    /// As `Release`, for a view of which the engine has loaded only so many blocks.
+    ReleaseLoaded(PinId, u32),
 }
 
 impl Request {
@@ -175,12 +179,18 @@ impl Request {
                 | Self::Discard(_)
                 | Self::Cancel(_)
                 | Self::Release(_)
+                | Self::ReleaseLoaded(..)
                 | Self::Verify(..)
                 | Self::Session(_)
                 | Self::Keys(_)
                 | Self::Joint(..)
                 | Self::LongSearch(_)
-                | Self::Inspect(_)
+                | Self::Inspect(
+                    InspectRequest::Overview
+                        | InspectRequest::Session(_)
+                        | InspectRequest::Describe(..)
+                        | InspectRequest::Descriptions
+                )
                 | Self::Watch(_)
                 | Self::DiskKeys(..)
                 | Self::Leave(_)
@@ -211,7 +221,7 @@ impl Request {
         matches!(self, Self::Weights(WeightsRequest::OpenUpcoming(_)))
     }
 
-    /// Whether the node answers it. It does not answer `Release`, `Discard` and `Cancel` either.
+    /// Whether the node answers it. It does not answer a release, `Discard` and `Cancel` either.
     pub fn is_answered(&self) -> bool {
         !matches!(self, Self::Joint(_, JointRequest::Share(..) | JointRequest::End(_)))
     }

@@ -23,8 +23,8 @@ pub struct Timings {
 /// One call that had to wait. It maps to a span, and each of its waits to a child of that.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallRecord {
-    /// See [`super::Call::request_id`].
-    pub request_id: u64,
+    /// That of its [`Trace`](super::Trace), if it has one.
+    pub request_id: Option<String>,
     /// Its kind, as in the metrics.
     pub call: String,
     /// That of its session, if it is part of a session's turn.
@@ -54,6 +54,8 @@ pub struct Wait {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
+    /// The node to read it, since that was paused or busy. Only a call with a trace says when it was made.
+    Socket,
     /// Its place among its engine's other calls.
     EngineQueue,
     /// An earlier request about its session.

@@ -32,6 +32,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Metrics, health, the API and the page, if they are served.
     pub http: Option<HttpConfig>,
+    /// Where spans are sent, if anywhere.
+    pub otlp_traces_endpoint: Option<reqwest::Url>,
     /// Where engines connect. Its directory may not exist yet.
     pub socket: PathBuf,
     /// Who may connect there, and what they may do.

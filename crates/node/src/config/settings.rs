@@ -298,6 +298,12 @@ pub struct Settings {
     #[arg(help_heading = "Monitoring")]
     #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]
     pub http_token_file: Option<PathBuf>,
+    // Shows each sampled request's calls in its trace. Off because only the operator knows the collector: journal/tracing-a-request.md.
+    /// Sends the spans of sampled requests to this OpenTelemetry collector, by OTLP over HTTP, such as http://localhost:4318/v1/traces [default: none]
+    #[arg(help_heading = "Monitoring")]
+    #[arg(long, env = "TENSORKEEL_OTLP_TRACES_ENDPOINT", value_name = "URL")]
+    #[arg(hide_env_values = true)]
+    pub otlp_traces_endpoint: Option<String>,
 
     /// On how many hosts weights are saved, from 2 to 8. The largest figure of any member counts [default: 2]
     #[arg(help_heading = "Saved weights")]
@@ -397,6 +403,13 @@ impl Settings {
             setting!(link_rate, "at least 1KB a second, such as 12.5GB for bytes or 100Gbit for bits", rate);
         Ok(Config {
             http: http.map(|listen| HttpConfig { listen, public, certs, token_file }),
+            otlp_traces_endpoint: setting!(
+                otlp_traces_endpoint,
+                "a URL such as http://localhost:4318/v1/traces",
+                |text| {
+                    reqwest::Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"))
+                }
+            ),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
             rack: setting!(rack, "1 to 512 bytes of text", |text| Name::new(text).ok()),
             transient: setting!(transient, "true or false", parsed).unwrap_or(false),

@@ -115,9 +115,10 @@ impl<S: Service> Connection<S> {
         }
     }
 
-    fn dispatch(self: &Rc<Self>, Call { id, deadline_us, request_id, request }: Call, weight: usize) {
+    fn dispatch(self: &Rc<Self>, Call { id, deadline_us, trace, request }: Call, weight: usize) {
         match request {
-            Request::Release(pin) => self.engine.release(pin),
+            Request::Release(pin) => self.engine.release(pin, u32::MAX),
+            Request::ReleaseLoaded(pin, blocks) => self.engine.release(pin, blocks),
             Request::Discard(draft) => self.engine.discard(draft),
             Request::Cancel(call) => {
                 self.cancellable.borrow().get(&call).into_iter().for_each(AbortHandle::abort)
@@ -135,10 +136,12 @@ impl<S: Service> Connection<S> {
                 let this = self.clone();
                 let call = async move {
                     let (draft, is_answered) = (request.draft(), request.is_answered());
+                    waits::concerns(&request);
                     let result = match request.is_cancellable() {
                         true => Box::pin(this.call_unless_cancelled(id, request, deadline_us)).await,
                         false => this.call(request, deadline_us).await,
                     };
+                    waits::note_answer(&result);
                     // A call uses up its draft whatever its outcome, even if nobody looked at it.
                     draft.into_iter().for_each(|draft| this.engine.discard(draft));
                     this.in_flight_bytes.update(|bytes| bytes - weight);
@@ -146,7 +149,8 @@ impl<S: Service> Connection<S> {
                         this.outbox.push(&Answer { id, result });
                     }
                 };
-                let mut call = Box::pin(waits::scope(request_id, call));
+                let trace = trace.map(|(trace, made_us)| (trace, since(made_us)));
+                let mut call = Box::pin(waits::scope(trace, call));
                 // A call that has nothing to wait for, as most resolves, needs no task.
                 if call.as_mut().now_or_never().is_none() {
                     self.engine.pace.spawn(call);
@@ -167,6 +171,7 @@ impl<S: Service> Connection<S> {
         self.engine.authorise(&request)?;
         match (request, unexpired(deadline_us)?) {
             (Request::Reserve(lens, session, namespace), deadline) => {
+                waits::describe("reserve", None);
                 self.engine.reserve(&lens, session.as_ref(), namespace.as_ref(), deadline).await
             }
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
@@ -218,6 +223,11 @@ fn is_listing(request: &Request) -> bool {
 }
 
 pub(super) static OFFSET_US: LazyLock<i64> = LazyLock::new(clock_offset_us);
+
+/// How long ago that time of an engine's was.
+fn since(time_us: u64) -> Duration {
+    Duration::from_micros(own_clock_us().saturating_sub(time_us.saturating_add_signed(*OFFSET_US)))
+}
 
 /// A call's deadline on the node's clock, unless it has passed.
 fn unexpired(deadline_us: u64) -> Result<Instant> {

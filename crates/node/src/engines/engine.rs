@@ -79,6 +79,8 @@ struct Pin {
     count: Rc<Cell<u64>>,
     /// What follows, if this is the last view so far of a stream.
     backlog: Option<Rc<Backlog>>,
+    /// See [`Engine::on_release`].
+    on_release: Option<Box<dyn FnOnce(u32)>>,
 }
 
 impl Engine {
@@ -142,7 +144,14 @@ impl Engine {
         self.pins.update(|pins| pins + 1);
         self.grants.borrow_mut().pins.insert(
             id,
-            Pin { chunks, guard: Rc::new(guard), _charge, count: self.pins.clone(), backlog: None },
+            Pin {
+                chunks,
+                guard: Rc::new(guard),
+                _charge,
+                count: self.pins.clone(),
+                backlog: None,
+                on_release: None,
+            },
         );
         Ok(id)
     }
@@ -453,10 +462,17 @@ impl Engine {
         self.grants.borrow_mut().tickets.remove(&id);
     }
 
-    pub(crate) fn release(&self, id: PinId) {
+    /// Has `tell` told at most how many blocks the engine has loaded, if it ever releases this view.
+    pub(crate) fn on_release(&self, id: PinId, tell: impl FnOnce(u32) + 'static) {
+        if let Some(pin) = self.grants.borrow_mut().pins.get_mut(&id) {
+            pin.on_release = Some(Box::new(tell));
+        }
+    }
+
+    pub(crate) fn release(&self, id: PinId, loaded_blocks: u32) {
         // A guard may run anybody's destructor, so it is dropped only after the borrow has ended.
         let pin = self.grants.borrow_mut().pins.remove(&id);
-        drop(pin);
+        pin.and_then(|mut pin| pin.on_release.take()).into_iter().for_each(|tell| tell(loaded_blocks));
     }
 
     pub(super) fn take_grants(&self) -> Grants {

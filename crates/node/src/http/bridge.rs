@@ -115,7 +115,7 @@ impl Bridge {
         let json = match self.ask(|reply| Question::Inspect(request, reply), SURVEY_TIMEOUT).await? {
             InspectResponse::Overview(overview) => serde_json::to_vec(&overview),
             InspectResponse::Session(story) => serde_json::to_vec(&story),
-            InspectResponse::Noted | InspectResponse::Descriptions(_) => {
+            _ => {
                 unreachable!("no path asks for these")
             }
         };

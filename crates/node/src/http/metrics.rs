@@ -73,6 +73,7 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         ("disk_restored_bytes_total", status.disk.restored_bytes, "Payload that came back into its memory from any host's drives."),
         ("disk_unwritten_bytes_total", status.disk.unwritten_bytes, "Payload that was appended here and left out, for the budget's sake or because drives were behind or failing."),
         ("disk_errors_total", status.disk.errors, "Operations on its drives that failed, and fragments that were rotten."),
+        ("spans_dropped_total", figures.dropped_spans, "Spans that no collector has taken."),
         ("damaged_chunks_total", status.damaged_chunks, "Chunks, and stretches of weights, that were found rotten in memory."),
     ] {
         out.family(name, help, [(String::new(), value)]);
@@ -95,7 +96,7 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         ["local", "peer", "disk"].map(|tier| format!("{labels},{}", label("tier", tier))).into_iter().zip(it.blocks)
     });
     out.family("hit_blocks_total", "Blocks that engines got, by where they came from, for the 256 namespaces that were last read.", tiers);
-    out.family("saved_tokens_total", "The tokens in those blocks, where an adapter's namespace says how many a block has.", hits.iter().map(|(labels, it)| (labels.clone(), it.tokens)));
+    out.family("saved_tokens_total", "The tokens in those of them that engines have loaded, and did not have themselves, where an adapter's namespace says how many a block has.", hits.iter().map(|(labels, it)| (labels.clone(), it.tokens)));
     let errors = Counts::ERRORS.iter().map(|error| label("error", error)).zip(counts.errors);
     out.family("call_errors_total", "Calls of engines that failed.", errors);
     let labels = |replica: &ReplicaView| format!("{},{}", label("model", &replica.model), label("version", &replica.version));

@@ -218,7 +218,7 @@ impl Kind {
         ["open", "resolve", "append", "read", "move", "put", "lookup", "weights", "fallback", "other"];
 }
 
-fn place_of(error: &Error) -> usize {
+pub(super) fn place_of(error: &Error) -> usize {
     match error {
         Error::Miss(_) => 0,
         Error::Moved(_) => 1,

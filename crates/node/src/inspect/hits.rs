@@ -1,16 +1,18 @@
-//! Counts the blocks that engines get, by model, tenant and origin.
+//! Counts the blocks that engines get, by model, tenant and origin, and those of them that they load.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use foldhash::HashMap;
-use tensorkeel_core::engine::{KeyRequest, PinId, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{KeyRequest, Miss, PinId, Request, Response, SessionRequest};
 use tensorkeel_core::inspect::Hits;
 use tensorkeel_core::{Namespace, Result};
 
 use super::descriptions::Descriptions;
 use crate::engines::Engine;
+use crate::waits;
 
 /// Engines choose namespaces, so the least recently used is dropped at this many.
 const MAX_NAMESPACES: usize = 256;
@@ -21,21 +23,24 @@ const MAX_NAMED: usize = 16;
 
 /// This node's hits.
 #[derive(Default)]
-pub(crate) struct HitCounter(RefCell<State>);
+pub(crate) struct HitCounter(Rc<RefCell<State>>);
+
+/// Blocks that were found, for each origin, and last those that were loaded.
+type Tally = [u64; 4];
 
 #[derive(Default)]
 struct State {
     views: u64,
     /// Each with the number of its last view.
-    blocks: HashMap<Namespace, (u64, [u64; 3])>,
+    blocks: HashMap<Namespace, (u64, Tally)>,
     /// What has been dropped from `blocks`, by the namespace without its tenant, while any tenant's form of that is there.
-    dropped: HashMap<String, [u64; 3]>,
+    dropped: HashMap<String, Tally>,
     /// Streams by keys, by their engine's address and their last view.
     streams: HashMap<(usize, PinId), Namespace>,
 }
 
-/// A call that may answer a view.
-pub(crate) struct Read(Namespace, Delivery);
+/// A call that may answer a view, and what it means if that misses blocks.
+pub(crate) struct Read(Namespace, Delivery, Miss);
 
 #[derive(PartialEq)]
 enum Delivery {
@@ -47,25 +52,33 @@ enum Delivery {
 impl HitCounter {
     pub(crate) fn begin(&self, engine: &Engine, request: &Request) -> Option<Read> {
         use SessionRequest as S;
-        Some(match request {
+        let (namespace, delivery, miss) = match request {
             Request::Session(S::Resolve { session, .. } | S::Read(session, _)) => {
-                Read(session.namespace.clone(), Delivery::Whole)
+                (session.namespace.clone(), Delivery::Whole, Miss::Lost)
             }
             Request::Session(S::Stream { session, .. } | S::Next(session, _)) => {
-                Read(session.namespace.clone(), Delivery::SessionStream)
+                (session.namespace.clone(), Delivery::SessionStream, Miss::Lost)
             }
-            Request::Session(S::ResolveStale(_, query, _)) => Read(query.namespace.clone(), Delivery::Whole),
-            Request::Keys(KeyRequest::Resolve(query, _)) => Read(query.namespace.clone(), Delivery::Whole),
-            Request::Keys(KeyRequest::Stream(query, _)) => Read(query.namespace.clone(), Delivery::KeyStream),
+            Request::Session(S::ResolveStale(_, query, _)) | Request::Keys(KeyRequest::Resolve(query, _)) => {
+                (query.namespace.clone(), Delivery::Whole, Miss::Unknown)
+            }
+            Request::Keys(KeyRequest::Stream(query, _)) => {
+                (query.namespace.clone(), Delivery::KeyStream, Miss::Unknown)
+            }
             Request::Keys(KeyRequest::Next(pin)) => {
-                Read(self.0.borrow_mut().streams.remove(&stream(engine, *pin))?, Delivery::KeyStream)
+                let namespace = self.0.borrow_mut().streams.remove(&stream(engine, *pin))?;
+                waits::belongs_to(&namespace);
+                (namespace, Delivery::KeyStream, Miss::Unknown)
             }
             _ => return None,
-        })
+        };
+        Some(Read(namespace, delivery, miss))
     }
 
     pub(crate) fn end(&self, engine: &Engine, read: Option<Read>, result: &Result<Response>) {
-        let (Some(Read(namespace, delivery)), Ok(Response::View(view))) = (read, result) else { return };
+        let (Some(Read(namespace, delivery, miss)), Ok(Response::View(view))) = (read, result) else {
+            return;
+        };
         let State { views, blocks, dropped, streams } = &mut *self.0.borrow_mut();
         if view.arriving > 0 && delivery == Delivery::KeyStream {
             if streams.len() == MAX_STREAMS {
@@ -74,7 +87,13 @@ impl HitCounter {
             streams.insert(stream(engine, view.pin), namespace.clone());
         }
         // An early view is followed by one that has its blocks again.
-        if view.spans.is_empty() || view.arriving > 0 && delivery == Delivery::Whole {
+        if view.arriving > 0 && delivery == Delivery::Whole {
+            return;
+        }
+        let [local, peer, disk] = engine.take_origins(view);
+        let missed = (view.missed > 0).then_some((view.missed, if view.shed { Miss::Shed } else { miss }));
+        waits::note_found([local, peer, disk].map(|it| it as u32), missed);
+        if view.spans.is_empty() {
             return;
         }
         if blocks.len() == MAX_NAMESPACES && !blocks.contains_key(&namespace) {
@@ -89,9 +108,18 @@ impl HitCounter {
             }
         }
         *views += 1;
-        let (used, counts) = blocks.entry(namespace).or_default();
+        let (used, counts) = blocks.entry(namespace.clone()).or_default();
         *used = *views;
-        add(counts, engine.take_origins(view));
+        add(counts, [local, peer, disk, 0]);
+
+        let (state, request, found) = (self.0.clone(), waits::request(), (local + peer + disk) as u32);
+        engine.on_release(view.pin, move |loaded| {
+            let loaded = loaded.min(found);
+            request.inspect(|request| request.note_loaded(loaded));
+            if let Some((_, counts)) = state.borrow_mut().blocks.get_mut(&namespace) {
+                add(counts, [0, 0, 0, loaded.into()]);
+            }
+        });
     }
 
     pub(super) fn by_namespace(&self, descriptions: &Descriptions) -> BTreeMap<Namespace, Hits> {
@@ -125,18 +153,18 @@ impl HitCounter {
     }
 }
 
-fn add(counts: &mut [u64; 3], more: [u64; 3]) {
+fn add(counts: &mut Tally, more: Tally) {
     counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
 }
 
-fn hits(namespace: &Namespace, blocks: [u64; 3], descriptions: &Descriptions) -> Hits {
+fn hits(namespace: &Namespace, [blocks @ .., loaded]: Tally, descriptions: &Descriptions) -> Hits {
     let name = namespace.without_tenant();
     let (model, block_tokens) = of_adapter(name).unwrap_or((name, 0));
     Hits {
         model: descriptions.model_of(namespace).map_or(model.into(), |it| it.to_string()),
         tenant: namespace.tenant().unwrap_or_default().into(),
         blocks,
-        tokens: blocks.iter().sum::<u64>() * u64::from(block_tokens),
+        tokens: loaded * u64::from(block_tokens),
     }
 }
 

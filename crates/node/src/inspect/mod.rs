@@ -1,11 +1,13 @@
 //! Shows operators this node and, by asking its peers, the cluster.
 //!
-//! It has no timer and sends nothing unless somebody asks. A peer that is silent is shown as such after a second.
+//! It has no timer and sends nothing unless somebody asks, or it is told to export spans. A peer that is silent is shown as such after a second.
 
 mod activity;
 mod descriptions;
 mod hits;
 mod overview;
+mod requests;
+mod spans;
 mod story;
 
 use std::cell::{Cell, RefCell};
@@ -17,7 +19,8 @@ use std::time::{Duration, SystemTime};
 pub(crate) use activity::{Activity, Counts, Kind};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{
-    InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse, Timings,
+    InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse, RequestId, RequestStory,
+    Timings,
 };
 use tensorkeel_core::inspect::{Description, Event, EventKind, Hits, ReplicaView, ShardView, Vitals};
 use tensorkeel_core::policy::{Action, Decision};
@@ -30,7 +33,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::Admin;
-use crate::history::name_of;
+use crate::history::{About, name_of};
 use crate::peer_calls::Calls;
 use crate::steering::Policies;
 use crate::weights::Weights;
@@ -82,6 +85,7 @@ pub(crate) struct Figures {
     pub(crate) metadata_failures: u64,
     pub(crate) certificate_expiry: Option<SystemTime>,
     pub(crate) revoked_certificates: usize,
+    pub(crate) dropped_spans: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,6 +93,7 @@ enum Question {
     Vitals,
     Session(SessionId),
     Descriptions,
+    Requests(Box<RequestId>, Option<Name>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +103,7 @@ enum Answer {
     /// How many of its first blocks are here.
     Session(u32, Vec<Event>),
     Descriptions(BTreeMap<String, Description>),
+    Requests(Vec<RequestStory>),
 }
 
 impl Inspector {
@@ -131,6 +137,15 @@ impl Inspector {
         Ok(match request {
             InspectRequest::Overview => InspectResponse::Overview(self.overview().await),
             InspectRequest::Session(session) => InspectResponse::Session(self.story(session).await),
+            InspectRequest::Requests(id, tenant) => {
+                InspectResponse::Requests(self.requests(id, tenant).await)
+            }
+            InspectRequest::Events(session) => {
+                let answers = self.ask(&self.members(), Question::Session(session)).await.into_iter();
+                let told =
+                    answers.filter_map(|it| if let Answer::Session(_, all) = it? { Some(all) } else { None });
+                InspectResponse::Events(newest(told.flatten().collect(), EVENTS_OF_EACH_KIND))
+            }
             InspectRequest::Describe(namespace, description) => {
                 self.descriptions.insert(&namespace, description)?;
                 InspectResponse::Noted
@@ -175,6 +190,7 @@ impl Inspector {
             metadata_failures: self.admin.catalog.failures(),
             certificate_expiry: self.admin.certificates.expiry(),
             revoked_certificates: self.admin.certificates.revoked(),
+            dropped_spans: crate::waits::exports::dropped(),
         }
     }
 
@@ -220,11 +236,16 @@ impl Inspector {
             directory.history().latest(EVENTS_OF_EACH_KIND, about, me, directory.machine().topology())
         };
         match question {
-            Question::Vitals => {
-                Answer::Vitals(Box::new(self.vitals()), events(None), !self.admin.saves.disk().is_hung())
-            }
+            Question::Vitals => Answer::Vitals(
+                Box::new(self.vitals()),
+                events(About::Anything),
+                !self.admin.saves.disk().is_hung(),
+            ),
             Question::Descriptions => Answer::Descriptions(self.descriptions.in_use()),
-            Question::Session(id) => Answer::Session(self.admin.sessions.blocks_here(id), events(Some(id))),
+            Question::Requests(id, tenant) => Answer::Requests(self.own_requests(id, tenant.as_ref())),
+            Question::Session(id) => {
+                Answer::Session(self.admin.sessions.blocks_here(id), events(About::Session(id)))
+            }
         }
     }
 

@@ -109,7 +109,7 @@ pub(crate) fn hello(protocol: u16) -> Vec<u8> {
 }
 
 pub(crate) fn call(id: u64, deadline_us: u64, request: Request) -> Vec<u8> {
-    framed(&Call { id, deadline_us, request_id: 0, request })
+    framed(&Call { id, deadline_us, trace: None, request })
 }
 
 pub(crate) fn session() -> SessionId {

@@ -130,7 +130,7 @@ def test_turns_by_keys_are_shown(page: Page) -> None:
                 page.wait_for_timeout(20)
 
         expect(page.locator("#p50")).to_contain_text("ms")
-        expect(page.locator("#saved")).to_contain_text("blocks saved")
+        expect(page.locator("#saved")).to_contain_text("blocks found")
         expect(page.locator("#tenants")).to_be_hidden()
 
         cluster.connect(1).cache(NAMESPACE, tenant="acme").put(keys[:2], keys[:2])

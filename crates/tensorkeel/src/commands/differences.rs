@@ -47,6 +47,14 @@ pub(super) async fn namesakes(client: &Client, session: &SessionId) -> anyhow::R
     Ok(others.map(|it| variant(&it.namespace)).collect())
 }
 
+/// The other namespaces under which engines serve the same model with other settings.
+pub(super) fn rivals(descriptions: &BTreeMap<String, Description>, namespace: &Namespace) -> Vec<Variant> {
+    let Some(own) = descriptions.get(namespace.without_tenant()) else { return Vec::new() };
+    let others = descriptions.iter().filter(|(_, it)| it.model == own.model && it.settings != own.settings);
+    let kinds = BTreeMap::from_iter(others.map(|(namespace, it)| (&it.settings, namespace)));
+    kinds.into_iter().map(|(settings, other)| Variant::new(other, settings, &own.settings)).collect()
+}
+
 /// Namespaces with equal settings, such as those of an engine's ranks, count as one.
 pub(super) fn split_models(descriptions: &BTreeMap<String, Description>) -> Vec<SplitModel> {
     let mut models = BTreeMap::<_, BTreeMap<_, _>>::new();

@@ -1,4 +1,6 @@
-//! `tensorkeel explain`: where a session or a model lives, and what has lately happened to it.
+//! `tensorkeel explain`: where a session or a model lives, and what has lately happened to it or to a request.
+
+mod request;
 
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -30,6 +32,8 @@ pub(crate) struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Subject {
+    /// What a request found, loaded and waited for, and why it missed the rest. Without an id, the slowest requests
+    Request(request::Args),
     /// A session's home and copies, its shard's owner and token, and why it last moved, missed or ended
     Session(SessionTarget),
     /// The cluster's latest misses and their causes, with sessions and by keys
@@ -46,6 +50,7 @@ enum Subject {
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.target.connect().await?;
     match args.subject {
+        Subject::Request(args) => output.print(&request::Requests::find(&client, args).await?),
         Subject::Session(target) => {
             let cache = target.cache(&client).await?;
             let story = client.explain(cache.namespace().0.as_str(), &target.session).await?;

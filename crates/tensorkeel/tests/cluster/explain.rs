@@ -10,7 +10,7 @@ use tokio::process::Command;
 use crate::command::BINARY;
 use crate::fixture::{BLOCK_BYTES, Fixture, NAMESPACE, blocks, eventually, options};
 
-async fn explain(cluster: &Fixture, host: usize, args: &[&str]) -> Result<String> {
+pub(crate) async fn explain(cluster: &Fixture, host: usize, args: &[&str]) -> Result<String> {
     let mut command = Command::new(BINARY);
     let output =
         command.arg("explain").args(args).arg("--socket").arg(cluster.socket(host)?).output().await?;
@@ -19,7 +19,7 @@ async fn explain(cluster: &Fixture, host: usize, args: &[&str]) -> Result<String
 }
 
 /// A node that takes over a second is reported as silent, so a busy machine may need several askings.
-async fn until_told(cluster: &Fixture, host: usize, args: &[&str], facts: &[&str]) -> Result<()> {
+pub(crate) async fn until_told(cluster: &Fixture, host: usize, args: &[&str], facts: &[&str]) -> Result<()> {
     let mut told = String::new();
     let outcome = eventually(&format!("it tells {facts:?}"), async || {
         told = explain(cluster, host, args).await.unwrap_or_else(|error| error.to_string());

@@ -32,6 +32,7 @@ mod overload;
 mod policies;
 mod recorded;
 mod replacing;
+mod requests;
 mod retention;
 mod rollouts;
 mod runbook;

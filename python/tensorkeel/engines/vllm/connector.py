@@ -246,8 +246,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         if self.role != KVConnectorRole.SCHEDULER or not is_known:
             return None
         news = self._scheduler.take_counts()
-        if self._reported != bool(self._shared):
-            self._reported = bool(self._shared)
+        if self._reported != (is_sharing := bool(self._shared) and self._scheduler.has_node):
+            self._reported = is_sharing
             news = dict.fromkeys(metrics.COUNTERS, 0.0) | news | {metrics.SHARING: float(self._reported)}
         return metrics.Stats(news) if news else None
 

@@ -52,6 +52,7 @@ class Finder:
             writes=writes,
             fetches=order.may_fetch,
             request=f"{order.ticket} {stage}",
+            trace=order.trace,
         )
 
     def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:

@@ -13,6 +13,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 
+from tensorkeel.engines.layer import Trace
+
 SaveKind = Literal["blocks", "checkpoint", "latest checkpoint"]
 
 
@@ -37,6 +39,7 @@ class Find(NamedTuple):
     """After how many blocks a prefiller stores the prompt's checkpoint."""
     may_fetch: bool = True
     """Otherwise it takes only what this host has."""
+    trace: Trace | None = None
 
 
 class Load(NamedTuple):
@@ -89,6 +92,8 @@ class Found(NamedTuple):
     can_save: bool
     must_fetch: bool = False
     """Whether there is more, which the find was not to fetch."""
+    has_node: bool = True
+    """Whether the worker's node answers."""
 
 
 class Checked(NamedTuple):

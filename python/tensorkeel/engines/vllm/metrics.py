@@ -40,7 +40,7 @@ class Metrics(KVConnectorPromMetrics):
         super().__init__(*arguments)
         self._gauge = self._gauge_cls(
             name=f"vllm:{SHARING}",
-            documentation="1 if the engine uses the shared cache, and 0 if not, as with unknown weights.",
+            documentation="1 if the engine uses the shared cache, and 0 with unknown weights or no node.",
             labelnames=self._labelnames,
             multiprocess_mode="mostrecent",
         )

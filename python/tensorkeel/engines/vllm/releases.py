@@ -21,7 +21,8 @@ WORKING = "0.32 to 0.36"
 _USED_LATER = {
     "v1.request:Request": """block_hashes cache_salt kv_transfer_params lora_request mm_features
         num_computed_tokens num_preemptions num_prompt_tokens num_tokens prompt_embeds prompt_is_token_ids
-        resumable session_id shared_prefix_boundary skip_reading_prefix_cache|prefix_cache_hit_limit""",
+        resumable session_id shared_prefix_boundary trace_headers
+        skip_reading_prefix_cache|prefix_cache_hit_limit""",
     "v1.core.sched.scheduler:Scheduler": """_handle_blocked_waiting_request _handle_failed_recving
         _holds_kv_blocks _inflight_prefills defer_block_free deferred_frees failed_recving_kv_req_ids
         finished_recving_kv_req_ids kv_holding_waiting requests running waiting""",

@@ -18,6 +18,7 @@ from vllm.v1.core import kv_cache_utils
 import tensorkeel as tk
 from tensorkeel.engines import tenants
 from tensorkeel.engines.identity import digest
+from tensorkeel.engines.layer import Trace
 from tensorkeel.engines.vllm import loras, releases
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.lines import Lines
@@ -114,6 +115,8 @@ class Scheduler:
         self._rounds = Rounds(timeout)
         self._retired = False
         self._counts: dict[str, float] = {}
+        self.has_node = True
+        """Whether every rank's node has answered at the last lookup."""
         self._spanning: WeakSet[Any] = WeakSet()
         """The requests that began under other weights."""
 
@@ -253,6 +256,7 @@ class Scheduler:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)
                 if len(stay.answers) == self._workers:
+                    self.has_node = all(it.has_node for it in stay.answers)
                     self.count("tensorkeel_lookups", 1)
                     self.count("tensorkeel_lookup_seconds", (now := time.monotonic()) - stay.began)
                     if now - stay.began >= self._timeout and not (found.stored or stay.handed_over):
@@ -373,7 +377,8 @@ class Scheduler:
         has_media = bool(request.mm_features)
         tenant = tenants.in_salt(request.cache_salt)
         find = Find(stay.ticket, session, keys, usable, handed_over, is_retry, has_media, lora, tenant)
-        find = find._replace(may_fetch=may_fetch)
+        trace = Trace(request.request_id, (request.trace_headers or {}).get("traceparent"))
+        find = find._replace(may_fetch=may_fetch, trace=trace)
         if handed_over:
             find = find._replace(prefilled=self._groups.last_checkpoint(request.num_tokens))
         # Opening a session would fence off its saves, so it must not overtake those.

@@ -166,7 +166,8 @@ class Worker:
         def answer(offer: Offer) -> None:
             can_save = stay.is_shared and (stay.context.accepts(0) or not self._writes)
             must_fetch = not find.may_fetch and stay.context.was_shed and offer.stored < find.usable
-            tell(Found(find.ticket, offer.blocks, offer.stored, can_save, must_fetch))
+            has_node = self._layer.arena is not None
+            tell(Found(find.ticket, offer.blocks, offer.stored, can_save, must_fetch, has_node))
 
         offer = None
         try:

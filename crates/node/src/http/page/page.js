@@ -179,7 +179,7 @@ function eventRow({ unix_ms, kind, session, text }) {
 function hitsRow([name, all]) {
   const [blocks, tokens] = [sum(all, (it) => sum(it.blocks)), sum(all, (it) => it.tokens)];
   const tiers = ["local", "from peers", "from disk"].map((tier, at) => `${percent(sum(all, (it) => it.blocks[at]) / blocks, 1)} ${tier}`);
-  return make("tr", make("td.text", make("b", name || "(none)"), " ", make("span.dim", tiers.join(" · "))), make("td.number", `${tokens ? count(tokens, "token") : count(blocks, "block")} saved`));
+  return make("tr", make("td.text", make("b", name || "(none)"), " ", make("span.dim", tiers.join(" · "))), make("td.number", `${count(blocks, "block")} found${tokens ? `, ${count(tokens, "token")} saved` : ""}`));
 }
 
 function showTables({ hot_sessions: sessions, events }, answering) {

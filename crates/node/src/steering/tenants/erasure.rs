@@ -17,6 +17,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::{Question, Tenants};
+use crate::waits;
 
 const POLL: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -144,6 +145,7 @@ impl Tenants {
 
     /// Waits for the writes from before the erasure, and then has the directory confirm or remove every copy.
     async fn follow(self: Rc<Self>, tenant: Tenant, number: u64) {
+        waits::forget(&tenant);
         let is_latest = || self.rules.of_tenant(&tenant).erasures == number;
         while is_latest() {
             if !self.writes.borrow().contains_key(&tenant)
