@@ -64,3 +64,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 110m
         exp_samples: [{labels: '{alertname="TensorkeelSessionsMiss"}', value: 1}]
+
+  # An engine's short loss of its node raises nothing, and nor do a few failed saves.
+  - interval: 1m
+    input_series:
+      - {series: 'vllm:tensorkeel_sharing{instance="a"}', values: 1x20 0x5 1x33 0x60}
+      - {series: 'sglang:tensorkeel_sharing{instance="b"}', values: 1x59 0x60}
+      - {series: 'vllm:tensorkeel_saved_pages_total{instance="c"}', values: 0+100x120}
+      - {series: 'vllm:tensorkeel_unsaved_pages_total{instance="c"}', values: 0+1x59 60+50x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 59m, exp_samples: []}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 26m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="TensorkeelEngineNotSharing"}', value: 2}
+          - {labels: '{alertname="TensorkeelEngineLosesSaves"}', value: 1}

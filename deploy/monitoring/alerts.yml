@@ -119,3 +119,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days, and nobody will talk to it then."
+
+      # These two read the engines' own metrics, under any job.
+      - alert: TensorkeelEngineNotSharing
+        expr: vllm:tensorkeel_sharing == 0 or sglang:tensorkeel_sharing == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The engine {{ $labels.instance }} runs without the shared cache: its node does not answer, or its weights are unknown. Its log says which."
+
+      - alert: TensorkeelEngineLosesSaves
+        expr: >
+          rate(vllm:tensorkeel_unsaved_pages_total[10m])
+          / (rate(vllm:tensorkeel_saved_pages_total[10m]) + rate(vllm:tensorkeel_unsaved_pages_total[10m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the saves of the engine {{ $labels.instance }} fail or are shed. Run `tensorkeel explain request`."

@@ -93,7 +93,8 @@ async fn metrics_count_turns_satisfy_promtool_and_are_all_that_alerts_and_panels
     promtool(&["check", "metrics"], &metrics).await?;
     for file in ["alerts.yml", "grafana.json"] {
         let text = monitoring_file(file)?;
-        let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        let words = text.split(|letter: char| !letter.is_alphanumeric() && !"_:".contains(letter));
+        // The engines' tests look for those of `vllm:`.
         for name in words.filter(|word| word.starts_with("tensorkeel_")) {
             assert!(
                 metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)),
