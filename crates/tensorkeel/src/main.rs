@@ -51,15 +51,18 @@ enum Command {
     Node(Box<commands::node::Args>),
     /// Shows this machine's node, and the cluster as it sees it
     Status(commands::status::Args),
-    /// Says where a session or a model lives, and why it last moved or missed
+    /// Says why a request was slow or missed, and where a session or a model lives
     Explain(commands::explain::Args),
     /// Starts a cluster that fits a trace, replays the trace and reports how long turns waited
     Bench(commands::bench::Args),
     /// Replays this machine's share of a trace against its running node
+    #[command(hide = true)]
     BenchShare(commands::bench_share::Args),
     /// Joins what bench-share wrote on each machine into one report
+    #[command(hide = true)]
     BenchMerge(commands::bench_share::MergeArgs),
     /// Runs load and faults on a cluster of its own, then checks the record against each promise
+    #[command(hide = true)]
     Check(commands::check::Args),
     /// Saves a folder or an S3 prefix as a version of a model, on two hosts
     Publish(commands::publish::Args),
