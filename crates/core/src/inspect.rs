@@ -148,6 +148,8 @@ pub struct SavedVersion {
     pub wanted_copies: u32,
     /// It has a shard that no member has any more.
     pub lost: bool,
+    /// The nodes whose engines have it open, or serve a copy of their own.
+    pub used_on: Vec<Name>,
 }
 
 /// One shard of the directory.

@@ -41,4 +41,4 @@ pub use private::PrivateExtent;
 pub use space::{Full, footprint};
 pub use streaming::copy_and_hash;
 pub use tenancy::Tenancy;
-pub use version_locks::{VersionLock, VersionLockFile, VersionLocks};
+pub use version_locks::{LockedVersions, VersionLock, VersionLockFile, VersionLocks};

@@ -19,6 +19,13 @@ use tensorkeel_core::weights::{Blob, ModelName, VersionName};
 
 use crate::tenancy::{control, foreign_lock};
 
+const ALL_BYTES: Range<u64> = 0..1 << 62;
+const MAX_LISTED: usize = 64;
+
+/// The bytes of some versions. They mean the same on every node.
+#[derive(Debug, Default)]
+pub struct LockedVersions(pub Vec<u64>);
+
 /// The node's side: the file, which all lives of the node share.
 #[derive(Debug)]
 pub struct VersionLockFile(File);
@@ -54,6 +61,26 @@ impl VersionLockFile {
     /// Whether any engine has locked the version.
     pub fn is_locked(&self, model: &ModelName, version: &VersionName) -> io::Result<bool> {
         Ok(foreign_lock(self.0.as_fd(), &byte_of(model, version))?.is_some())
+    }
+
+    /// The versions that engines have locked, or the first few dozen that it finds.
+    pub fn locked(&self) -> io::Result<LockedVersions> {
+        let (mut bytes, mut unsearched) = (Vec::new(), Vec::from([ALL_BYTES]));
+        while let Some(range) = unsearched.pop().filter(|_| bytes.len() < MAX_LISTED) {
+            if let Some(lock) = foreign_lock(self.0.as_fd(), &range)? {
+                bytes.push(lock.start);
+                let around = [range.start..lock.start, lock.end..range.end];
+                unsearched.extend(around.into_iter().filter(|it| !it.is_empty()));
+            }
+        }
+        Ok(LockedVersions(bytes))
+    }
+}
+
+impl LockedVersions {
+    /// Whether this version is among them.
+    pub fn contains(&self, model: &ModelName, version: &VersionName) -> bool {
+        !self.0.is_empty() && self.0.contains(&byte_of(model, version).start)
     }
 }
 

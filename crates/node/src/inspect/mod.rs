@@ -98,8 +98,8 @@ enum Question {
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    /// With whether its saved weights count, which they do unless their disk hangs.
-    Vitals(Box<Vitals>, Vec<Event>, bool),
+    /// With whether its saved weights count, which they do unless their disk hangs, and the versions that its engines have locked.
+    Vitals(Box<Vitals>, Vec<Event>, bool, Vec<u64>),
     /// How many of its first blocks are here.
     Session(u32, Vec<Event>),
     Descriptions(BTreeMap<String, Description>),
@@ -236,11 +236,11 @@ impl Inspector {
             directory.history().latest(EVENTS_OF_EACH_KIND, about, me, directory.machine().topology())
         };
         match question {
-            Question::Vitals => Answer::Vitals(
-                Box::new(self.vitals()),
-                events(About::Anything),
-                !self.admin.saves.disk().is_hung(),
-            ),
+            Question::Vitals => {
+                let has_working_disk = !self.admin.saves.disk().is_hung();
+                let locked = self.admin.engines.version_locks.locked().unwrap_or_default();
+                Answer::Vitals(Box::new(self.vitals()), events(About::Anything), has_working_disk, locked.0)
+            }
             Question::Descriptions => Answer::Descriptions(self.descriptions.in_use()),
             Question::Requests(id, tenant) => Answer::Requests(self.own_requests(id, tenant.as_ref())),
             Question::Session(id) => {

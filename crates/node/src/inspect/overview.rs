@@ -8,7 +8,8 @@ use futures::{StreamExt, stream};
 use tensorkeel_core::engine::{ModelsRequest, PolicyRequest, PolicyResponse, Response};
 use tensorkeel_core::inspect::{HotSession, MemberView, Overview, SavedVersion};
 use tensorkeel_core::weights::{Located, Model, ModelName, PlacementGroup, VersionName};
-use tensorkeel_core::{Error, NodeId};
+use tensorkeel_core::{Error, Name, NodeId};
+use tensorkeel_memory::LockedVersions;
 use tensorkeel_protocol::directory::Topology;
 use tokio::time::{Instant, timeout};
 
@@ -49,10 +50,11 @@ impl Inspector {
         );
 
         let mut events: Vec<_> = decisions.take(EVENTS_OF_EACH_KIND).collect();
-        let mut answering = BTreeSet::new();
+        let (mut answering, mut serving) = (BTreeSet::new(), Vec::new());
         let view = |(member, answer): (tensorkeel_core::Member, _)| MemberView {
             vitals: match answer {
-                Some(Answer::Vitals(vitals, theirs, has_working_disk)) => {
+                Some(Answer::Vitals(vitals, theirs, has_working_disk, locked)) => {
+                    serving.push((member.name.clone(), LockedVersions(locked)));
                     events.extend(theirs);
                     answering.extend(has_working_disk.then_some(member.id));
                     Some(*vitals)
@@ -67,7 +69,7 @@ impl Inspector {
         let members = members.into_iter().zip(answers).map(view).collect();
         let directory = self.admin.directory.machine();
         let topology = directory.topology();
-        let saved = |version: &Version| saved_version(version, topology, &answering);
+        let saved = |version: &Version| saved_version(version, topology, &answering, &serving);
         Overview {
             node: self.name.clone(),
             unix_ms: unix_ms(SystemTime::now()),
@@ -134,6 +136,7 @@ fn saved_version(
     Version { located, aliases, is_lost }: &Version,
     topology: &Topology,
     answering: &BTreeSet<NodeId>,
+    serving: &[(Name, LockedVersions)],
 ) -> SavedVersion {
     let copies = |placement_group: &PlacementGroup| {
         let counted = placement_group.holders.iter().filter(|holder| answering.contains(holder));
@@ -141,7 +144,9 @@ fn saved_version(
         hosts.collect::<BTreeSet<_>>().len() as u32
     };
     let holders = located.holders().into_iter().filter_map(|key| topology.member(key));
+    let users = serving.iter().filter(|(_, it)| it.contains(&located.upload.model, &located.upload.version));
     SavedVersion {
+        used_on: users.map(|(node, _)| node.clone()).collect(),
         model: located.upload.model.clone(),
         version: located.upload.version.clone(),
         aliases: aliases.to_vec(),

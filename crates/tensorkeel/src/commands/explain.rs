@@ -38,7 +38,7 @@ enum Subject {
     Session(SessionTarget),
     /// The cluster's latest misses and their causes, with sessions and by keys
     Misses,
-    /// Where a model's versions are saved, and which nodes have them in memory
+    /// Where a model's versions are saved, which nodes have them in memory, and where engines use them
     Model {
         /// Its name, perhaps with a version: org/smol@2
         model: String,
@@ -212,7 +212,13 @@ impl fmt::Display for Model {
             }
             let (whole, loading): (Vec<_>, Vec<_>) =
                 replicas.iter().partition(|it| it.loaded_bytes == it.total_bytes);
-            writeln!(f, "  in memory  {}", list(whole.iter().map(|it| &it.node)))?;
+            if !saved.used_on.is_empty() {
+                writeln!(f, "  in use     by engines on {}", list(&saved.used_on))?;
+            }
+            // Engines mostly serve their own copies, and a node keeps its own only while it has room.
+            if !whole.is_empty() || saved.used_on.is_empty() {
+                writeln!(f, "  in memory  {}", list(whole.iter().map(|it| &it.node)))?;
+            }
             if !loading.is_empty() {
                 let progress =
                     |it: &&Replica| format!("{} ({}%)", it.node, it.loaded_bytes * 100 / it.total_bytes);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tensorkeel_client::{FetchLimit, Source};
+use tensorkeel_client::{Claims, FetchLimit, Source};
 use tensorkeel_cluster::{ClusterOptions, Disk};
 use tokio::process::Command;
 
@@ -115,6 +115,28 @@ async fn a_missed_session_was_never_stored_shed_freed_expired_or_is_in_another_n
     assert!(!explain(&cluster, 2, &["misses"]).await?.contains("where same"));
     assert!(cache.describe("org/smol", [("long".into(), "a".repeat(1 << 16))].into()).await.is_err());
     Ok(())
+}
+
+#[tokio::test]
+async fn a_model_is_in_use_while_an_engine_serves_its_own_copy() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let claims = Claims::default();
+    for model in ["smol", "large", "idle"] {
+        cluster.clients[0]
+            .publish(model, "1", Source::Buffers(vec![("a".into(), vec![7; 1000].into())]))
+            .await?;
+    }
+
+    for model in ["smol", "large"] {
+        drop(claims.claim(&cluster.clients[1].weights(model, "1").await?).await?);
+    }
+
+    for model in ["smol", "large"] {
+        until_told(&cluster, 0, &["model", model], &["in use     by engines on host-1\n"]).await?;
+    }
+    assert!(!explain(&cluster, 0, &["model", "idle"]).await?.contains("in use"));
+    drop(claims);
+    until_told(&cluster, 0, &["model", "smol"], &["in memory  nowhere"]).await
 }
 
 #[tokio::test]

@@ -137,15 +137,18 @@ function showModels({ members, versions }) {
   const isWhole = (replica) => replica.loaded_bytes === replica.total_bytes;
   const models = [...new Set([...loaded.keys(), ...saved.keys()])].sort().map((name) => {
     const copies = loaded.get(name) ?? [];
-    return { name, copies, record: saved.get(name)?.[0], rank: !copies.length ? 2 : Number(copies.every(isWhole)) };
+    const record = saved.get(name)?.[0];
+    const users = record?.used_on.length;
+    return { name, copies, record, users, rank: !copies.length && !users ? 2 : Number(copies.every(isWhole)) };
   });
-  const rows = models.sort((a, b) => a.rank - b.rank).map(({ name, copies, record }) => {
+  const rows = models.sort((a, b) => a.rank - b.rank).map(({ name, copies, record, users }) => {
     const whole = copies.filter(isWhole).length;
     const progress = percent(sum(copies, (it) => it.loaded_bytes) / sum(copies, (it) => it.total_bytes), 0);
+    const uses = [users && `in use on ${count(users, "node")}`, whole && `in memory on ${count(whole, "node")}`].filter(Boolean);
     const inMemory =
       whole < copies.length
         ? make("span.pill.warm", `in memory on ${whole} of ${count(copies.length, "node")} · ${progress}`)
-        : make(`span.pill.${whole ? "good" : ""}`, whole ? `in memory on ${count(whole, "node")}` : "not in use");
+        : make(`span.pill.${uses.length ? "good" : ""}`, uses.join(" · ") || "not in use");
     const onDisk = record && [
       ...record.aliases.map((alias) => make("span.pill.cool", alias)),
       make("small", `${bytes(record.bytes)} in ${count(record.shards, "shard")}${record.lost ? "" : ` · saved on ${record.holders.slice(0, 6).join(", ")}${record.holders.length > 6 ? " and more" : ""}`}`),
