@@ -1,8 +1,10 @@
 //! Deletes the files that a node has left in directories which its cache no longer uses. Nothing would erase their blocks.
 //!
 //! A list that only grows has each directory with its file's owner. So one that is not mounted now is cleared
-//! at a later start, and the file of a node that has taken it over stays.
+//! at a later start, and the file of a node that has taken it over stays. The list also notes each that has been
+//! cleared, so that an erasure can name the others.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
@@ -27,47 +29,68 @@ pub struct DirHistory {
 
 type Entry = ([u8; 16], PathBuf);
 
+/// Begins the note that an entry has been cleared. Earlier releases pass over it, since it is no digit.
+const CLEARED: &str = "-";
+
 impl DirHistory {
     /// Lists the present directories, and deletes the files in the others. It can be repeated.
     pub fn clear_former(&self) -> io::Result<()> {
-        let mut former = self.read()?;
+        let former = self.read()?;
         let mut outcome = Ok(());
         for dir in &self.dirs {
             let entry = (self.owner, path::absolute(dir)?);
-            if !former.contains(&entry) {
-                outcome = outcome.and(self.append(&entry));
+            if former.get(&entry) != Some(&false) {
+                outcome = outcome.and(self.append("", &entry));
             }
         }
         for dir in &self.unlisted {
-            former.push((self.owner, path::absolute(dir)?));
+            outcome = outcome.and(self.clear(&(self.owner, path::absolute(dir)?)).map(drop));
         }
-        former.iter().map(|entry| self.clear(entry)).fold(outcome, Result::and)
+        let clear = |(entry, was_cleared): (&Entry, &bool)| match self.clear(entry)? && !was_cleared {
+            true => self.append(CLEARED, entry),
+            false => Ok(()),
+        };
+        former.iter().map(clear).fold(outcome, Result::and)
+    }
+
+    /// The former folders that have not been cleared, and so may still have blocks. It reads only the list.
+    pub fn unreached(&self) -> io::Result<Vec<PathBuf>> {
+        let left = self.read()?.into_iter().filter(|((_, dir), is_cleared)| !is_cleared && !self.has(dir));
+        Ok(left.map(|((_, dir), _)| dir.join(FOLDER)).collect())
     }
 
     /// An entry lies between two zero bytes, so one that is torn harms no other.
-    fn append(&self, (owner, dir): &Entry) -> io::Result<()> {
+    fn append(&self, mark: &str, (owner, dir): &Entry) -> io::Result<()> {
         let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&self.list)?;
-        let owner = format!("\0{:032x}", u128::from_le_bytes(*owner));
+        let owner = format!("\0{mark}{:032x}", u128::from_le_bytes(*owner));
         file.write_all(&[owner.as_bytes(), dir.as_os_str().as_bytes(), b"\0"].concat())?;
         file.sync_all()
     }
 
-    fn read(&self) -> io::Result<Vec<Entry>> {
+    /// With each entry, whether it has been cleared since it was last used.
+    fn read(&self) -> io::Result<BTreeMap<Entry, bool>> {
         let entry = |bytes: &[u8]| {
-            let (owner, dir) = bytes.split_at_checked(32)?;
+            let cleared = bytes.strip_prefix(CLEARED.as_bytes());
+            let (owner, dir) = cleared.unwrap_or(bytes).split_at_checked(32)?;
             let owner = u128::from_str_radix(str::from_utf8(owner).ok()?, 16).ok()?;
-            Some((owner.to_le_bytes(), OsStr::from_bytes(dir).into()))
+            Some(((owner.to_le_bytes(), OsStr::from_bytes(dir).into()), cleared.is_some()))
         };
-        let list = if_found(fs::read(&self.list))?.unwrap_or_default();
-        Ok(list.split(|byte| *byte == 0).filter_map(entry).collect())
+        let (list, mut entries) = (if_found(fs::read(&self.list))?.unwrap_or_default(), BTreeMap::new());
+        entries.extend(list.split(|byte| *byte == 0).filter_map(entry));
+        Ok(entries)
     }
 
-    fn clear(&self, (owner, dir): &Entry) -> io::Result<()> {
-        if self.dirs.iter().any(|it| path::absolute(it).is_ok_and(|it| it == *dir)) {
-            return Ok(());
+    fn has(&self, dir: &Path) -> bool {
+        self.dirs.iter().any(|it| path::absolute(it).is_ok_and(|it| it == dir))
+    }
+
+    /// Returns whether it is a former directory, and its folder was there.
+    fn clear(&self, (owner, dir): &Entry) -> io::Result<bool> {
+        if self.has(dir) {
+            return Ok(false);
         }
         let folder = dir.join(FOLDER);
-        let Some(opened) = if_found(File::open(&folder))? else { return Ok(()) };
+        let Some(opened) = if_found(File::open(&folder))? else { return Ok(false) };
         let (identity, mut files) = (opened.metadata()?, Vec::new());
         for entry in fs::read_dir(&folder)? {
             let entry = entry?;
@@ -84,10 +107,10 @@ impl DirHistory {
                 .is_ok_and(|it| (it.dev(), it.ino()) == (identity.dev(), identity.ino()))
         };
         if files.is_empty() || self.dirs.iter().any(is_same) {
-            return Ok(());
+            return Ok(true);
         }
         files.iter().try_for_each(|path| delete(path))?;
-        opened.sync_all()
+        opened.sync_all().map(|()| true)
     }
 }
 
@@ -116,11 +139,13 @@ mod tests {
         let start = |node: u8, names: &[&str]| {
             let (dirs, owner) = (Vec::from_iter(names.iter().map(|it| at(it))), [node; _]);
             let (list, default) = (at(&format!("list-{node}")), at(&format!("default-{node}")));
-            DirHistory { list, unlisted: vec![default], dirs: dirs.clone(), owner }.clear_former().unwrap();
+            let history = DirHistory { list, unlisted: vec![default], dirs: dirs.clone(), owner };
+            history.clear_former().unwrap();
             if !dirs.is_empty() {
                 Drives::open(Options { dirs, capacity_bytes: 4 << 20, bytes_per_s: None, owner, key: None })
                     .unwrap();
             }
+            history.unreached().unwrap()
         };
         let files = |name: &str| {
             let paths = fs::read_dir(at(name).join(FOLDER)).unwrap().map(|it| it.unwrap().file_name());
@@ -132,11 +157,15 @@ mod tests {
         fs::rename(at("unmounted"), at("away")).unwrap();
         let linked = files("linked");
 
-        start(1, &["link"]);
+        assert_eq!(start(1, &["link"]), [at("unmounted").join(FOLDER)]);
 
         assert_eq!((files("left").len(), files("taken").len(), files("linked")), (0, 1, linked));
         fs::rename(at("away"), at("unmounted")).unwrap();
-        start(1, &[]);
+        fs::remove_dir_all(at("left")).unwrap();
+        assert!(start(1, &[]).is_empty());
         assert_eq!(["linked", "unmounted", "taken"].map(|it| files(it).len()), [0, 0, 1]);
+        start(1, &["left"]);
+        fs::rename(at("left"), at("away")).unwrap();
+        assert_eq!(start(1, &[]), [at("left").join(FOLDER)]);
     }
 }

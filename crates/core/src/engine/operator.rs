@@ -153,6 +153,8 @@ pub struct Erasure {
     pub freed_sessions: u64,
     /// The members that did not answer. They erase when they return.
     pub unreachable: Vec<Name>,
+    /// Folders that a member's cache has left and could not clear, each with that member. Only an erasure looks for them.
+    pub unreached_folders: Vec<(Name, String)>,
 }
 
 /// What would be lost, or need a takeover, if a node were stopped now.

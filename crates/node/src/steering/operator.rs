@@ -448,7 +448,7 @@ impl Operator {
         self.commit_everywhere(Command::Flush, deadline).await.map_err(partly)?;
         let silent = self.sessions.recheck_everywhere(namespace, deadline).await.map_err(partly)?;
         let freed_sessions = listed.iter().filter(|(info, _)| is_named(info)).count() as u64;
-        Ok(Erasure { freed_sessions, unreachable: Vec::from_iter(silent) })
+        Ok(Erasure { freed_sessions, unreachable: Vec::from_iter(silent), unreached_folders: Vec::new() })
     }
 
     /// The chains that have branched from those that were `freed`, and so would keep their blocks. No other can any more.

@@ -85,6 +85,12 @@ pub(super) fn write_outcome(f: &mut fmt::Formatter<'_>, done: &str, outcome: &Er
         let names = Vec::from_iter(outcome.unreachable.iter().map(Name::as_str)).join(", ");
         write!(f, "\nThese cannot be reached or have a faulty drive, and erase when they can: {names}")?;
     }
+    for (node, folder) in &outcome.unreached_folders {
+        write!(
+            f,
+            "\n{node} cannot reach its former folder {folder}, which may still have blocks. Mount it, and repeat this."
+        )?;
+    }
     Ok(())
 }
 

@@ -175,3 +175,36 @@ async fn a_flood_at_its_quota_leaves_anothers_hit_ratio_within_two_points() -> R
     assert!(limited >= 98 && unlimited < 98);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_erasure_names_a_former_folder_until_it_has_cleared_it() -> Result<()> {
+    let root = tempfile::tempdir()?;
+    let [settings, old, new, away] = ["node.toml", "old", "new", "away"].map(|it| root.path().join(it));
+    let use_dir = |dir: &std::path::Path| std::fs::write(&settings, format!("cache_dirs = [{dir:?}]"));
+    use_dir(&old)?;
+    let node_args = vec![format!("--config={}", settings.display())];
+    let cluster = Fixture::with(ClusterOptions { disk_bytes: 16 << 20, node_args, ..options(1) }).await?;
+    let folder = old.join("tensorkeel-cache");
+    let files = || {
+        Ok::<_, std::io::Error>(
+            std::fs::read_dir(&folder)?
+                .flatten()
+                .filter(|it| it.metadata().is_ok_and(|it| it.len() > 1 << 20))
+                .count(),
+        )
+    };
+    eventually("it has its file", async || Ok(files().is_ok_and(|count| count == 1))).await?;
+    cluster.kill(0).await?;
+    std::fs::rename(&old, &away)?;
+    use_dir(&new)?;
+    cluster.restart(0, tensorkeel_cluster::Disk::Same).await?;
+    let named = async || {
+        anyhow::Ok(cluster.command(0, &["tenants", "erase", "acme"]).await?["unreached_folders"].clone())
+    };
+
+    assert_eq!(named().await?, serde_json::json!([["host-0", folder]]));
+
+    std::fs::rename(&away, &old)?;
+    assert_eq!((named().await?, files()?), (serde_json::json!([]), 0));
+    Ok(())
+}

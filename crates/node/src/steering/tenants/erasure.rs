@@ -16,7 +16,7 @@ use tensorkeel_core::{Error, Name, Namespace, Result, Tenant, TenantRules};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use super::{Question, Tenants};
+use super::{Answer, Question, Tenants};
 use crate::waits;
 
 const POLL: Duration = Duration::from_millis(50);
@@ -55,12 +55,15 @@ impl Tenants {
                 |it: &mut TenantRules| it.erasures += u64::from(!std::mem::replace(&mut it.is_erasing, true));
             let rules = self.rules.change_tenant(tenant, begin).await?;
             let (number, version, mut freed_sessions) = (rules.tenants[tenant].erasures, rules.version, 0);
-            let mut unreachable = self.tell_all(Question::Adopt(tenant.clone(), rules), deadline).await?;
+            let (mut unreachable, mut unreached_folders) =
+                self.tell_all(Question::Adopt(tenant.clone(), rules), deadline).await?;
             fence(version).await?;
             // Another call may end the same erasure, and what is written after that is to stay.
             while self.rules.of_tenant(tenant).is_erasing {
                 let Some(sessions) = free_listed().await? else {
-                    unreachable.extend(self.tell_all(Question::Purge(tenant.clone()), deadline).await?);
+                    let (nodes, folders) = self.tell_all(Question::Purge(tenant.clone()), deadline).await?;
+                    unreachable.extend(nodes);
+                    unreached_folders.extend(folders);
                     break;
                 };
                 freed_sessions += sessions;
@@ -68,7 +71,7 @@ impl Tenants {
             let rules = self.rules.change_tenant(tenant, |it| it.is_erasing &= it.erasures != number).await?;
             // Without this, a call that follows at once could be refused by a node whose watch is late.
             self.ask_all(Question::Adopt(tenant.clone(), rules), deadline).await;
-            Ok(Erasure { freed_sessions, unreachable: Vec::from_iter(unreachable) })
+            Ok(Erasure { freed_sessions, unreachable: Vec::from_iter(unreachable), unreached_folders })
         };
         steps.await.map_err(|error: Error| {
             Error::Unconfirmed(format!(
@@ -78,13 +81,22 @@ impl Tenants {
     }
 
     /// Returns the members that do not answer or may have something left, and the former ones, which cannot be asked.
-    async fn tell_all(&self, question: Question, deadline: Instant) -> Result<BTreeSet<Name>> {
-        let mut silent = BTreeSet::new();
+    /// Beside them come the folders that members cannot reach.
+    async fn tell_all(
+        &self,
+        question: Question,
+        deadline: Instant,
+    ) -> Result<(BTreeSet<Name>, Vec<(Name, String)>)> {
+        let (mut silent, mut folders) = (BTreeSet::new(), Vec::new());
         for (name, answer) in self.ask_all(question, deadline).await {
-            silent.extend(answer.transpose()?.is_none_or(|left| !left.is_empty()).then_some(name));
+            let answer = answer.transpose()?;
+            silent.extend(answer.as_ref().is_none_or(|it| it.has_faulty_drive).then(|| name.clone()));
+            folders
+                .extend(answer.into_iter().flat_map(|it| it.unreached_folders).map(|it| (name.clone(), it)));
         }
+        folders.sort();
         silent.extend(self.catalog.departed().await.map_err(|it| Error::Unavailable(it.to_string()))?);
-        Ok(silent)
+        Ok((silent, folders))
     }
 
     pub(super) async fn adopt(&self, tenant: &Tenant, rules: Rules, deadline: Instant) -> Result<()> {
@@ -101,13 +113,22 @@ impl Tenants {
         Ok(())
     }
 
-    /// Returns whether the drives keep nothing of it. A fragment that arrives later is left to the marks.
-    pub(super) async fn purge(&self, tenant: &Tenant, deadline: Instant) -> Result<bool> {
+    /// Says where some of it may be left. A fragment that arrives later is left to the marks.
+    pub(super) async fn purge(&self, tenant: &Tenant, deadline: Instant) -> Result<Answer> {
         self.is_erasing_after(tenant, async || self.sessions.doubt_within(tenant.root()).await, deadline)
             .await?;
         let (now, is_erasing) = (Instant::now(), || self.rules.of_tenant(tenant).is_erasing);
         let until = now + DRIVES_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
-        Ok(self.store.disks().purge(tenant.root(), is_erasing, until).await)
+        let disks = self.store.disks();
+        let is_gone = disks.purge(tenant.root(), is_erasing, until).await;
+        let folders = disks
+            .unreached_folders(until + deadline.saturating_duration_since(until).min(DRIVES_PATIENCE) / 2)
+            .await;
+        Ok(Answer {
+            has_faulty_drive: !is_gone || folders.is_none(),
+            unreached_folders: folders.iter().flatten().map(|it| it.display().to_string()).collect(),
+            ..Answer::default()
+        })
     }
 
     /// Whether the erasure is still under way once this node is not busy. What is written after its end is to stay.

@@ -30,7 +30,7 @@ const ETCD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Both ends of the questions about tenants.
 pub(crate) struct Tenants {
-    pub(super) calls: Rc<Calls<Question, Vec<TenantInfo>>>,
+    pub(super) calls: Rc<Calls<Question, Answer>>,
     pub(super) catalog: Catalog,
     pub(super) directory: Rc<Directory>,
     pub(super) sessions: Rc<Sessions>,
@@ -52,10 +52,19 @@ pub(super) enum Question {
     Write,
     /// Adopt these rules, and if the tenant is being erased, answer once its writes have ended.
     Adopt(Tenant, Rules),
-    /// Its records have been freed. Answer once nothing of it is left, or with the tenant if a drive may keep some.
+    /// Its records have been freed. Answer once nothing of it is left, or say where some may be.
     Purge(Tenant),
     /// Add these to the totals.
     Count(BTreeMap<Tenant, ByteHours>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Answer {
+    held: Vec<TenantInfo>,
+    /// After a purge, a drive may keep some of the tenant's blocks.
+    has_faulty_drive: bool,
+    /// So may these former folders of the cache.
+    unreached_folders: Vec<String>,
 }
 
 impl Tenants {
@@ -84,7 +93,7 @@ impl Tenants {
             timeout(patience, self.catalog.usage()).await.ok().and_then(|it| it.ok())
         };
         let (usage, answers) = tokio::join!(usage, self.ask_all(Question::Held, deadline));
-        for held in answers.into_iter().filter_map(|(_, answer)| answer?.ok()).flatten() {
+        for held in answers.into_iter().filter_map(|(_, answer)| answer?.ok()).flat_map(|it| it.held) {
             let total = entry(&mut all, held.tenant);
             total.memory_bytes += held.memory_bytes;
             total.disk_bytes += held.disk_bytes;
@@ -96,19 +105,18 @@ impl Tenants {
         Ok(all.into_values().collect())
     }
 
-    async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<Vec<TenantInfo>> {
+    async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<Answer> {
         match question {
-            Question::Held => return Ok(self.held().into_values().collect()),
+            Question::Held => {
+                return Ok(Answer { held: self.held().into_values().collect(), ..Answer::default() });
+            }
             // In a task, because a write that is given up loses its counts.
             Question::Write => _ = spawn_local(async move { self.write_counts().await }).await,
             Question::Count(used) => self.count(used),
             Question::Adopt(tenant, rules) => self.adopt(&tenant, rules, deadline).await?,
-            Question::Purge(tenant) => {
-                let is_gone = self.purge(&tenant, deadline).await?;
-                return Ok(Vec::from_iter((!is_gone).then(|| TenantInfo::new(tenant))));
-            }
+            Question::Purge(tenant) => return self.purge(&tenant, deadline).await,
         }
-        Ok(Vec::new())
+        Ok(Answer::default())
     }
 
     fn held(&self) -> BTreeMap<Tenant, TenantInfo> {
@@ -124,11 +132,7 @@ impl Tenants {
     }
 
     /// Each member's name, with its answer if it gives one.
-    async fn ask_all(
-        &self,
-        question: Question,
-        deadline: Instant,
-    ) -> Vec<(Name, Option<Result<Vec<TenantInfo>>>)> {
+    async fn ask_all(&self, question: Question, deadline: Instant) -> Vec<(Name, Option<Result<Answer>>)> {
         let members =
             Vec::from_iter(self.directory.machine().topology().members().map(|it| (it.name.clone(), it.id)));
         let ask = async |(name, node)| (name, self.calls.call(node, question.clone(), deadline).await);

@@ -40,6 +40,7 @@ mod writer;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -108,6 +109,7 @@ pub(crate) struct Disks {
     is_closing: Cell<bool>,
     /// No directory that the cache has left is known to have a file of it.
     has_cleared_former: Cell<bool>,
+    history: DirHistory,
     holder: Arc<Holder>,
     exchange: Exchange,
     locator: Rc<Locator>,
@@ -175,6 +177,13 @@ impl Disks {
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             is_closing: Cell::new(false),
             has_cleared_former: Cell::new(false),
+            history: DirHistory {
+                list: config.data_dir.join("cache-dirs"),
+                unlisted: [&[config.data_dir.join(CacheDisk::DEFAULT_DIR)], &config.idle_cache_dirs[..]]
+                    .concat(),
+                dirs: own.map_or_else(Vec::new, |own| own.dirs.clone()),
+                owner,
+            },
             holder: holder.clone(),
             exchange: exchange.clone(),
             locator: locator.clone(),
@@ -188,12 +197,7 @@ impl Disks {
             placer: placer.clone(),
             progress: Rc::default(),
         });
-        spawn_local(this.clone().clear_former(DirHistory {
-            list: config.data_dir.join("cache-dirs"),
-            unlisted: [&[config.data_dir.join(CacheDisk::DEFAULT_DIR)], &config.idle_cache_dirs[..]].concat(),
-            dirs: own.map_or_else(Vec::new, |own| own.dirs.clone()),
-            owner,
-        }));
+        spawn_local(this.clone().clear_former());
         if own.is_some() || config.transient {
             let planning = Planning {
                 catalog: catalog.clone(),
@@ -492,6 +496,20 @@ impl Disks {
         was_known && !drives.cannot_erase()
     }
 
+    /// The cache's former folders that may still have blocks, after another try at them. `None` if that is unknown.
+    pub(crate) async fn unreached_folders(&self, until: Instant) -> Option<Vec<PathBuf>> {
+        let unreached = async || {
+            let history = self.history.clone();
+            timeout_at(until, spawn_blocking(move || history.unreached())).await.ok()?.ok()?.ok()
+        };
+        let (before, history) = (unreached().await?, self.history.clone());
+        if before.is_empty() || !self.has_cleared_former.get() {
+            return Some(before);
+        }
+        drop(timeout_at(until, spawn_blocking(move || history.clear_former())).await);
+        unreached().await.or(Some(before))
+    }
+
     /// Each of `quotas` is a share of memory, and allows the same share of the drives.
     pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>, of_tenants: BTreeMap<Namespace, u64>) {
         let share =
@@ -639,9 +657,9 @@ impl Disks {
         }
     }
 
-    async fn clear_former(self: Rc<Self>, history: DirHistory) {
+    async fn clear_former(self: Rc<Self>) {
         let clear = |history: DirHistory| spawn_blocking(move || history.clear_former());
-        while let Err(error) = clear(history.clone()).await.flatten() {
+        while let Err(error) = clear(self.history.clone()).await.flatten() {
             tracing::warn!(%error, "cannot clear the cache's former directories");
             sleep(CLEAR_INTERVAL).await;
         }
