@@ -65,6 +65,7 @@ class Cluster:
             name = f"node-{port}"
             command = f"tensorkeel node --rdma --name {name} --host {name} --listen {guest.address}:{port}"
             command += f" --insecure --socket /tmp/{name}.sock --data-dir /tmp/{name} --memory 128MiB"
+            command += " --admin-own-user"
             command += f" --etcd-endpoints {ETCD} --etcd-prefix /{ports[0]} --initial-hosts {len(guests)}"
             command += (
                 f" --http 127.0.0.1:{port + 1000} --spare-copies never --lease 2s {flags.format(name=name)}"

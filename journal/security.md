@@ -77,3 +77,16 @@ blocks would need a map on every resolve. Requests are administrative unless lis
 
 Five safeguards were switched off together: the cap on unknown callers, the pause between handshakes, the check of the members' name, a peer's share
 of the serving threads, and the check of a local peer's user. The six tests that concern them failed, and the other tests of security passed.
+
+## Who administers
+
+An engine that ran as the node's user could delete versions and drain hosts. In containers both are usually root.
+
+| option | why not, or why |
+|---|---|
+| A connection asks for it, as `connect(admin=True)` | It needs a new greeting and changes every caller. The caller grants itself the right, so the operator decides nothing |
+| A token or a second socket, which engines' containers do not mount | It contains a hostile root in a container. But an engine can already spoil the whole arena, and the command would have to find one more file |
+| Only `admin_group`, with local clusters naming their own group | That group also gets the socket, so `up` would open the arena to everybody in a shared primary group |
+| **The node's user is like any other, unless `admin_own_user` is set** | Chosen: one condition, by what the kernel says. Local clusters set it, so no test of theirs changed |
+
+Root stays an administrator beside a node that is not root, so `sudo tensorkeel drain` works with the systemd unit as it is.

@@ -6,7 +6,7 @@ metadata: {name: engine, namespace: tensorkeel}
 spec:
   nodeSelector: {tensorkeel: node}
   securityContext:
-    # Any user but root, which is the node's own and so an administrator.
+    # Root would be no administrator either, but could join their group by itself.
     runAsUser: 1000
     runAsNonRoot: true
     supplementalGroups: [7420]

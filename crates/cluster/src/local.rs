@@ -367,6 +367,8 @@ impl LocalCluster {
         let label = &own(&options.host_labels).unwrap_or_else(|| name.clone());
         let mut command = Command::new(&*self.binary.lock());
         command.args(["node", "--name", name, "--host", label, "--listen=127.0.0.1:0", "--allow-faults"]);
+        // In the environment, so that `node_args` can override it and an earlier release can run.
+        command.env("TENSORKEEL_ADMIN_OWN_USER", "true");
         command.arg("--socket").arg(&host.socket).arg("--data-dir").arg(&host.process.disk.path);
         command.args(own(&options.racks).map(|rack| format!("--rack={rack}")));
         command.arg(format!("--memory={}", options.memory_bytes));

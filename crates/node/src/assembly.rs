@@ -103,6 +103,11 @@ async fn serve(
     let engines = engines
         .and_then(|()| Engines::bind(&config.socket, config.access, memory.clone()))
         .map_err(NodeError::doing(format!("listen on {}", config.socket.display())))?;
+    if !config.access.has_admin() {
+        tracing::warn!(
+            "nobody can administer the cluster through this node: set admin_group or admin_own_user"
+        );
+    }
     let disk = Disk::load(&config.data_dir).map_err(NodeError::doing("read the saved weights"))?;
 
     let joined = membership::join(&catalog, &config, &listener, address, security.as_ref()).await?;

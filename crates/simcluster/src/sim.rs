@@ -200,7 +200,7 @@ impl Sim {
         let (host, directory) = (self.host(index), self.data_dir(index));
         let mut args = format!(
             "node --name={name} --host={name} --listen={}:7420 --insecure --allow-faults --socket=/run/{name} \
-             --data-dir={directory} --memory={memory_bytes} --initial-hosts={hosts} --etcd-endpoints={}",
+             --admin-own-user --data-dir={directory} --memory={memory_bytes} --initial-hosts={hosts} --etcd-endpoints={}",
             host.address(),
             endpoints(self.etcd_host).join(","),
         );

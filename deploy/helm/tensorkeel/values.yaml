@@ -22,8 +22,8 @@ secrets:
 makeCacheKey: true
 
 node:
-  # Any of docs/configuration.md, except ports and paths.
-  settings: {memory: 300GB, initial_hosts: 3, socket_group: 7420}
+  # Any of docs/configuration.md, except ports and paths. Engines' pods are in the first group. The nodes' own are also in the second.
+  settings: {memory: 300GB, initial_hosts: 3, socket_group: 7420, admin_group: 7421}
   # Directories of the host, one on each drive. They need settings.cache_disk.
   cacheDirs: []
   # The first of these labels that a machine has is its rack.

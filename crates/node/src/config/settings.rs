@@ -215,14 +215,22 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_SOCKET_GROUP", value_name = "GID")]
     #[serde(deserialize_with = "text")]
     pub socket_group: Option<String>,
-    // Lets operators drain, drop and delete without being root or the node's user. Off because those calls
+    // Lets operators drain, drop and delete without being root. Off because those calls
     // affect the whole cluster. Set it if operators have accounts of their own (docs/security.md). No gain
     // was measured, and no journal entry covers it.
-    /// A group whose members may also change policies, aliases and rollouts, and delete [default: only this user and root]
+    /// A group whose members may also change policies, aliases and rollouts, drain and delete [default: only root, and not if the node runs as root]
     #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_ADMIN_GROUP", value_name = "GID")]
     #[serde(deserialize_with = "text")]
     pub admin_group: Option<String>,
+    // Spares one person's cluster a group. Off because engines often run as the node's user, above all as root
+    // in containers, and could then delete and drain: journal/security.md.
+    /// Makes the node's own user an administrator, and with it every engine that runs as that user
+    #[arg(help_heading = "Engines")]
+    #[arg(long, env = "TENSORKEEL_ADMIN_OWN_USER", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, default_missing_value = "true")]
+    #[serde(deserialize_with = "text")]
+    pub admin_own_user: Option<String>,
     // Keeps one engine from pinning the whole arena. Off because one engine usually has the node to itself
     // (docs/security.md); set it where several share one. No gain was measured. See "Engines" in
     // journal/security.md.
@@ -430,6 +438,7 @@ impl Settings {
             access: Access {
                 group: setting!(socket_group, "a group's number, such as 1000", parsed),
                 admin_group: setting!(admin_group, "a group's number, such as 1000", parsed),
+                admin_own_user: setting!(admin_own_user, "true or false", parsed).unwrap_or(false),
                 quota_bytes: setting!(engine_quota, "a size, such as 100GB", |text| size(text, 1)),
             },
             certs: path!(certs),

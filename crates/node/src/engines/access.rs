@@ -9,13 +9,15 @@ use rustix::process::geteuid;
 use tensorkeel_core::{Error, Result};
 use tokio::net::UnixStream;
 
-/// The terms on which engines are served. Root and the node's own user may always do everything.
+/// The terms on which engines are served. Root and the node's own user may always connect.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Access {
     /// A group whose members may connect.
     pub group: Option<u32>,
     /// A group whose members may also make administrative calls.
     pub admin_group: Option<u32>,
+    /// Whether the node's own user may too. Otherwise root may only if it is not that user, since engines often run as it.
+    pub admin_own_user: bool,
     /// The most that one process may hold in views and reservations.
     pub quota_bytes: Option<u64>,
 }
@@ -35,17 +37,24 @@ impl Access {
         self.group.or(self.admin_group)
     }
 
+    /// Whether anybody at all can make administrative calls.
+    pub(crate) fn has_admin(&self) -> bool {
+        self.admin_own_user || self.admin_group.is_some() || !geteuid().is_root()
+    }
+
     pub(super) fn identify(&self, stream: &UnixStream) -> Result<Caller> {
         let unknown = |error| Error::Unavailable(format!("the node cannot tell who is calling: {error}"));
         let credentials = stream.peer_cred().map_err(unknown)?;
         let (uid, pid) = (credentials.uid(), credentials.pid().filter(|&pid| pid > 0));
-        if uid == 0 || uid == geteuid().as_raw() {
-            return Ok(Caller { pid, uid, is_admin: true });
+        let is_own = uid == geteuid().as_raw();
+        let is_admin = if is_own { self.admin_own_user } else { uid == 0 };
+        if is_admin {
+            return Ok(Caller { pid, uid, is_admin });
         }
         let mut groups = supplementary_groups(stream).map_err(unknown)?;
         groups.push(credentials.gid());
         let is_in = |group: Option<u32>| group.is_some_and(|group| groups.contains(&group));
-        if !is_in(self.file_group()) {
+        if !is_own && !is_in(self.file_group()) {
             return Err(Error::Denied(format!("user {uid} is not the node's, nor in its --socket-group")));
         }
         Ok(Caller { pid, uid, is_admin: is_in(self.admin_group) })
@@ -54,8 +63,12 @@ impl Access {
 
 impl Caller {
     pub(super) fn check_admin(&self) -> Result<()> {
-        let denial =
-            || format!("that takes root, the node's user or its --admin-group, not user {}", self.uid);
+        let denial = || {
+            format!(
+                "user {} is no administrator: that takes the node's --admin-group, or --admin-own-user for its own user",
+                self.uid
+            )
+        };
         if self.is_admin { Ok(()) } else { Err(Error::Denied(denial())) }
     }
 }

@@ -11,8 +11,8 @@ spec:
       {{- include "beside.node" . | nindent 6 }}
       tolerations: {{ toJson .Values.tolerations }}
       serviceAccountName: machines
-      # The node's own user, which may drain.
-      securityContext: {runAsUser: 0}
+      # The node's own user may connect, and this group may drain.
+      securityContext: {runAsUser: 0, supplementalGroups: [{{ int .Values.node.settings.admin_group }}]}
       containers:
         - name: machines
           image: {{ quote .Values.image }}

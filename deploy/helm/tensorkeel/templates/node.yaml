@@ -60,7 +60,7 @@ spec:
       # SIGTERM starts a handover, which takes up to 25 s. Only the last live copy of saved weights can take longer.
       terminationGracePeriodSeconds: 600
       # Root, because the kubelet makes the host's directories for root. It has no capabilities.
-      securityContext: {runAsUser: 0, supplementalGroups: [{{ int .Values.node.settings.socket_group }}]}
+      securityContext: {runAsUser: 0, supplementalGroups: [{{ int .Values.node.settings.socket_group }}, {{ int .Values.node.settings.admin_group }}]}
       initContainers:
         - name: rack
           image: {{ quote .Values.image }}

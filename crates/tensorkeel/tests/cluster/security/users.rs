@@ -113,6 +113,28 @@ async fn an_engine_does_not_trust_a_default_directory_that_a_stranger_made() -> 
 }
 
 #[tokio::test]
+async fn the_node_s_own_user_administers_only_by_a_setting_or_a_group() -> Result<()> {
+    let own_group = format!("--admin-group={}", rustix::process::getegid().as_raw());
+    for (node_args, may_administer) in
+        [(vec![], false), (vec![own_group], true), (vec!["--admin-own-user".into()], true)]
+    {
+        let node_env = vec![("TENSORKEEL_ADMIN_OWN_USER".into(), "false".into())];
+        let cluster = Fixture::with(ClusterOptions { node_args, node_env, ..options(1) }).await?;
+        cluster.caches[0].open("agent").await?.append(blocks(0..1, 100)).await?;
+
+        let outcomes = [
+            cluster.clients[0].erase_tenant("acme").await.map(drop),
+            cluster.clients[0].requests("", None).await.map(drop),
+        ];
+
+        let is_expected =
+            |it: &_| if may_administer { matches!(it, Ok(())) } else { matches!(it, Err(Error::Denied(_))) };
+        assert!(outcomes.iter().all(is_expected), "{outcomes:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn saved_weights_and_the_lock_are_closed_to_other_users_also_where_they_were_open() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     cluster.clients[0].publish("smol", "1", model()).await?;
