@@ -140,6 +140,7 @@ pub(crate) fn request() -> Option<Rc<Story>> {
 /// The present call gives so many blocks from each origin.
 pub(crate) fn note_found(found: [u32; 3], missed: Option<(u32, Miss)>) {
     if let Some((call, story)) = current().zip(request()) {
+        story.note_given(found.iter().sum());
         let missed = missed.map(|(blocks, why)| (blocks, story.explain(why)));
         call.outcome.borrow_mut().add(&Outcome { found, missed, error: None });
     }

@@ -63,6 +63,8 @@ pub struct RequestStory {
     pub diverged_at: Option<u32>,
     /// How many of the blocks that were found the engine has taken, as far as it has released them.
     pub loaded_blocks: u32,
+    /// How many of those that were found it has not released.
+    pub held_blocks: u32,
     /// The moves and misses that its calls have caused or met.
     pub events: Vec<Event>,
 }

@@ -115,7 +115,7 @@ impl HitCounter {
         let (state, request, found) = (self.0.clone(), waits::request(), (local + peer + disk) as u32);
         engine.on_release(view.pin, move |loaded| {
             let loaded = loaded.min(found);
-            request.inspect(|request| request.note_loaded(loaded));
+            request.inspect(|request| request.note_loaded(found, loaded));
             if let Some((_, counts)) = state.borrow_mut().blocks.get_mut(&namespace) {
                 add(counts, [0, 0, 0, loaded.into()]);
             }

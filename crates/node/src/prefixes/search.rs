@@ -390,7 +390,8 @@ impl Search<'_> {
 
     /// Nearly every search ends at a key that nobody has stored, which is not worth a note.
     fn note_miss(&self) {
-        let is_listed = self.listings.get(&self.len).is_some_and(|it| !it.places.is_empty());
+        let is_listed =
+            self.listings.get(&self.len).is_some_and(|it| it.chain.is_some() || !it.places.is_empty());
         if self.is_shed || is_listed && !self.is_full && self.query.versions.is_none() {
             self.prefixes.directory.history().note(Note::MissedKeys {
                 namespace: self.query.namespace.clone(),

@@ -53,6 +53,7 @@ struct State {
     steps: Vec<Step>,
     open_calls: u32,
     loaded_blocks: u32,
+    held_blocks: u32,
     /// How many blocks it first asked of its session, and how many keys it first sought.
     sought: (Option<u32>, Option<u32>),
     has_lost_keys: bool,
@@ -173,10 +174,16 @@ impl Story {
         if miss == Miss::Unknown && self.state.borrow().has_lost_keys { Miss::Lost } else { miss }
     }
 
-    /// The engine has released a view, of which it has loaded so many `blocks`.
-    pub(crate) fn note_loaded(self: &Rc<Self>, blocks: u32) {
-        let loaded = &mut self.state.borrow_mut().loaded_blocks;
-        *loaded = loaded.saturating_add(blocks);
+    pub(super) fn note_given(&self, blocks: u32) {
+        let held = &mut self.state.borrow_mut().held_blocks;
+        *held = held.saturating_add(blocks);
+    }
+
+    /// The engine has released a view of `given` blocks, and has loaded so many `blocks` of them.
+    pub(crate) fn note_loaded(self: &Rc<Self>, given: u32, blocks: u32) {
+        let State { loaded_blocks, held_blocks, .. } = &mut *self.state.borrow_mut();
+        (*loaded_blocks, *held_blocks) =
+            (loaded_blocks.saturating_add(blocks), held_blocks.saturating_sub(given));
         exports::offer(self, || Span {
             kind: "release",
             began_us: unix_us(Instant::now()),
@@ -253,6 +260,7 @@ impl Story {
             open_calls: state.open_calls,
             diverged_at: state.diverged_at(),
             loaded_blocks: state.loaded_blocks,
+            held_blocks: state.held_blocks,
             events: Vec::new(),
         }
     }

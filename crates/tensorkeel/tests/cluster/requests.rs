@@ -40,6 +40,7 @@ async fn any_host_tells_what_a_request_found_and_loaded_and_whom_it_waited_for()
     let found = turn.resolve(&keys(0..10)[..]).await?;
     assert_eq!(found.checked(5..8, Share::ALL).len(), 3);
     turn.append(8, blocks(8..10, BLOCK_BYTES)).await?;
+    until_told(&cluster, 2, &["request", "abc"], &["perhaps 8 that it has not released"]).await?;
     drop((found, turn));
 
     let facts = [
@@ -48,7 +49,7 @@ async fn any_host_tells_what_a_request_found_and_loaded_and_whom_it_waited_for()
         "found 8 blocks: 0 here, 8 in other nodes' memory, 0 on drives",
         "missed 2 blocks: nothing lists the first",
         "for a commit by host-",
-        "loaded     3 blocks into the engine",
+        "loaded     3 blocks into the engine\n",
         "moved from host-0 to host-1",
     ];
     until_told(&cluster, 2, &["request", "abc"], &facts).await?;

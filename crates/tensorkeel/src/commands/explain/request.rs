@@ -135,7 +135,16 @@ impl fmt::Display for Request {
             line("under way", &counted(story.open_calls, "call"))?;
         }
         if story.steps.iter().any(|step| found(step) > 0) {
-            line("loaded", &format!("{} into the engine", counted(story.loaded_blocks, "block")))?;
+            let held = (story.held_blocks > 0)
+                .then(|| format!(", and perhaps {} that it has not released", story.held_blocks));
+            line(
+                "loaded",
+                &format!(
+                    "{} into the engine{}",
+                    counted(story.loaded_blocks, "block"),
+                    held.unwrap_or_default()
+                ),
+            )?;
         }
         if let Some(at) = story.diverged_at {
             line("diverged", &format!("the prompt differs from its session from block {at} on"))?;
