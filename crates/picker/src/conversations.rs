@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
 use crate::homes::MAX_NAMESPACES;
-use crate::request::Request;
+use crate::request::{Model, Request};
 
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(1 << 18).unwrap();
 
@@ -21,6 +21,7 @@ pub(crate) struct Conversations(LruCache<u64, LastTurn>);
 #[derive(Clone, Copy)]
 pub(crate) struct LastTurn {
     pub(crate) engine: SocketAddr,
+    pub(crate) model: Option<Model>,
     /// Its context, in mean contexts.
     pub(crate) size: f64,
     /// When a hint chose that engine, if the turn has yet to come.
@@ -62,10 +63,19 @@ fn keys(request: &Request) -> impl Iterator<Item = u64> {
 
 impl SeenHomes {
     /// Which of the sessions of one name is the one in use, if the last turn went to the node `previous`.
-    pub(crate) fn choose(&self, found: &[TurnCosts], previous: Option<&Name>) -> Option<usize> {
+    ///
+    /// One whose home has no engine for the request's model is likely to be another model's.
+    pub(crate) fn choose(
+        &self,
+        found: &[TurnCosts],
+        previous: Option<&Name>,
+        has_engine: impl Fn(&Name) -> bool,
+    ) -> Option<usize> {
         // Of several namespaces only one is in use, and a move is most likely that one's. A further home is no move.
-        let has_moved = |it| found.len() <= self.count.into() && !self.hashes.contains(&hash(it));
-        let rank = |it| (!has_moved(it), it.home.as_ref() != previous);
+        let has_moved = |it: &TurnCosts| found.len() <= self.count.into() && !self.hashes.contains(&hash(it));
+        let rank = |it: &TurnCosts| {
+            (!it.home.as_ref().is_some_and(&has_engine), !has_moved(it), it.home.as_ref() != previous)
+        };
         (0..found.len()).min_by_key(|at| rank(&found[*at]))
     }
 
@@ -95,7 +105,7 @@ mod tests {
 
         all.remember(
             &of(Some("a")),
-            LastTurn { engine, size: 1.0, hinted: None, homes: SeenHomes::default() },
+            LastTurn { engine, model: None, size: 1.0, hinted: None, homes: SeenHomes::default() },
         );
 
         assert_eq!(

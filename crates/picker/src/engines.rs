@@ -1,6 +1,6 @@
-//! Keeps the pool in step with the file that lists the engines, and with the load that each reports.
+//! Keeps the pool in step with the file that lists the engines, and with the load and the models that each reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -8,19 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::Deserialize;
 use tensorkeel_client::Name;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::pool::Pool;
+use crate::request::Model;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// How often each engine is asked for its load.
 pub const SCRAPE_INTERVAL: Duration = Duration::from_millis(250);
+/// The same for its models and adapters.
+const MODELS_INTERVAL: Duration = Duration::from_secs(2);
 /// An engine that takes longer counts as down, and its sessions go elsewhere.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The rest of a longer page is not read.
-const MAX_METRICS_BYTES: usize = 16 << 20;
+const MAX_PAGE_BYTES: usize = 16 << 20;
 const LOAD_GAUGES: [&str; 4] = [
     "vllm:num_requests_running",
     "vllm:num_requests_waiting",
@@ -90,10 +94,28 @@ fn parse(text: &str) -> Result<BTreeMap<SocketAddr, Name>, String> {
 }
 
 async fn scrape(http: reqwest::Client, engine: SocketAddr, pool: Arc<Mutex<Pool>>) {
+    tokio::join!(follow_load(&http, engine, &pool), follow_models(&http, engine, &pool));
+}
+
+async fn follow_models(http: &reqwest::Client, engine: SocketAddr, pool: &Mutex<Pool>) {
+    loop {
+        match page_of(http, engine, "/v1/models").await {
+            Ok(page) => pool.lock().set_models(engine, models_in(&page)),
+            // It may want a key.
+            Err(error) if error.status().is_some_and(|status| status.is_client_error()) => {
+                pool.lock().set_models(engine, None)
+            }
+            Err(_) => {}
+        }
+        sleep(MODELS_INTERVAL).await;
+    }
+}
+
+async fn follow_load(http: &reqwest::Client, engine: SocketAddr, pool: &Mutex<Pool>) {
     let mut was_up = true;
     loop {
         let sent = pool.lock().sent(engine);
-        let load = match metrics_of(&http, engine).await {
+        let load = match page_of(http, engine, "/metrics").await {
             Ok(metrics) => Ok(load_in(&String::from_utf8_lossy(&metrics))),
             // It is up, and has no metrics for us.
             Err(error) if error.status().is_some_and(|status| status.is_client_error()) => Ok(0),
@@ -109,15 +131,31 @@ async fn scrape(http: reqwest::Client, engine: SocketAddr, pool: Arc<Mutex<Pool>
     }
 }
 
-async fn metrics_of(http: &reqwest::Client, engine: SocketAddr) -> reqwest::Result<Vec<u8>> {
-    let mut answer = http.get(format!("http://{engine}/metrics")).send().await?.error_for_status()?;
+async fn page_of(http: &reqwest::Client, engine: SocketAddr, path: &str) -> reqwest::Result<Vec<u8>> {
+    let mut answer = http.get(format!("http://{engine}{path}")).send().await?.error_for_status()?;
     let mut page = Vec::new();
-    while page.len() < MAX_METRICS_BYTES
+    while page.len() < MAX_PAGE_BYTES
         && let Some(piece) = answer.chunk().await?
     {
         page.extend_from_slice(&piece);
     }
     Ok(page)
+}
+
+/// The names in OpenAI's list of models. SGLang is asked for an adapter as `MODEL:ADAPTER`.
+fn models_in(json: &[u8]) -> Option<BTreeSet<Model>> {
+    #[derive(Deserialize)]
+    struct List {
+        data: Vec<Card>,
+    }
+    #[derive(Deserialize)]
+    struct Card {
+        id: String,
+        parent: Option<String>,
+    }
+    let names = |Card { id, parent }| parent.map(|parent| format!("{parent}:{id}")).into_iter().chain([id]);
+    let cards = serde_json::from_slice::<List>(json).ok()?.data;
+    Some(cards.into_iter().flat_map(names).map(|name| Model::named(&name)).collect())
 }
 
 /// The running and waiting requests in a page of Prometheus' text format.
@@ -149,6 +187,15 @@ vllm:num_requests_waiting 4
 vllm:num_requests_waiting_by_reason{reason="capacity"} 4
 "#;
         assert_eq!(load_in(metrics), 17);
+    }
+
+    #[test]
+    fn an_adapter_has_its_own_name_and_one_under_its_model() {
+        let list =
+            br#"{"object": "list", "data": [{"id": "m", "parent": null}, {"id": "a", "parent": "m"}]}"#;
+
+        assert_eq!(models_in(list), Some(["m", "a", "m:a"].map(Model::named).into()));
+        assert_eq!(models_in(b"<html>"), None);
     }
 
     #[test]

@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use lru::LruCache;
 use parking_lot::Mutex;
 use tensorkeel_client::{Cache, Client, ClusterMap, Result};
 use tokio::time::sleep;
@@ -23,21 +25,35 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 /// A turn costs a lookup in each. A pool has two while its engines are upgraded.
 pub(crate) const MAX_NAMESPACES: usize = 4;
+/// A free costs a call in each namespace that has been seen.
+const MAX_SEEN: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 pub(crate) struct Homes {
     socket: PathBuf,
-    pattern: WildMatch,
+    patterns: Vec<WildMatch>,
     lookup_timeout: Duration,
     client: OnceLock<Client>,
     is_up: AtomicBool,
     caches: Mutex<Vec<Cache>>,
+    /// All that have matched, and those of their engines' other ranks.
+    seen: Mutex<LruCache<String, ()>>,
 }
 
 impl Homes {
     pub(crate) fn new(config: &Config) -> Self {
         let (client, is_up, caches) = Default::default();
-        let (socket, pattern) = (config.socket.clone(), WildMatch::new(&config.namespace));
-        Self { socket, pattern, lookup_timeout: config.lookup_timeout, client, is_up, caches }
+        let (socket, seen) = (config.socket.clone(), LruCache::new(MAX_SEEN).into());
+        let patterns = config.namespaces.iter().map(|it| WildMatch::new(it)).collect();
+        Self { socket, patterns, lookup_timeout: config.lookup_timeout, client, is_up, caches, seen }
+    }
+
+    /// Everywhere that the engines may have a part of a session.
+    pub(crate) fn all_caches(&self, tenant: Option<&str>) -> Result<Vec<Cache>> {
+        let Some(client) = self.client.get() else { return Ok(Vec::new()) };
+        let cache = |name| {
+            client.cache(name).and_then(|it| tenant.map_or(Ok(it.clone()), |tenant| it.for_tenant(tenant)))
+        };
+        self.seen.lock().iter().map(|(name, ())| cache(name.as_str())).collect()
     }
 
     /// Where sessions are looked up now.
@@ -100,7 +116,12 @@ impl Homes {
                 let mut sizes = BTreeMap::<_, u64>::new();
                 all.iter()
                     .for_each(|it| *sizes.entry(it.namespace.without_tenant()).or_default() += it.bytes);
-                let mut names = Vec::from_iter(sizes.keys().copied().filter(|it| self.pattern.matches(it)));
+                let is_wanted = |name: &&str| self.patterns.iter().any(|it| it.matches(name));
+                let mut names = Vec::from_iter(sizes.keys().copied().filter(is_wanted));
+                let families = BTreeSet::from_iter(names.iter().copied().map(without_rank));
+                for name in sizes.keys().filter(|it| families.contains(without_rank(it))) {
+                    self.seen.lock().put((*name).into(), ());
+                }
                 names.sort_by_key(|name| Reverse(sizes[name]));
                 self.adopt(client, names.into_iter().take(MAX_NAMESPACES).collect());
             }
@@ -119,5 +140,13 @@ impl Homes {
             let client = client.with_timeout(self.lookup_timeout);
             *caches = namespaces.into_iter().flat_map(|namespace| client.cache(namespace)).collect();
         }
+    }
+}
+
+/// An adapter's namespace is `engine/weights/dtype/b16/r0/digest`.
+fn without_rank(namespace: &str) -> &str {
+    match Vec::from_iter(namespace.rsplitn(3, '/'))[..] {
+        [_, rank, rest] if rank.starts_with('r') && rest.matches('/').count() >= 3 => rest,
+        _ => namespace,
     }
 }

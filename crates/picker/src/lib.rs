@@ -5,6 +5,7 @@
 //! picking while the layer is down.
 //!
 //! `pool` decides, for `picker`. `homes` follows the layer, `engines` asks the engines, and `exchange` speaks with Envoy.
+//! `sessions` serves agent platforms on the same port.
 
 mod caller;
 mod conversations;
@@ -16,6 +17,7 @@ mod picker;
 mod pool;
 mod request;
 mod server;
+mod sessions;
 mod tls;
 
 use std::collections::BTreeMap;
@@ -30,7 +32,7 @@ use tokio::net::TcpListener;
 pub use crate::engines::SCRAPE_INTERVAL;
 use crate::homes::Homes;
 pub use crate::picker::Picker;
-pub use crate::request::Request;
+pub use crate::request::{Model, Request};
 
 /// How long a request waits by default to hear where its session is.
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
@@ -47,7 +49,7 @@ pub struct Config {
     /// The socket of any node.
     pub socket: PathBuf,
     /// The namespaces in which sessions are looked up, with `*` for any text.
-    pub namespace: String,
+    pub namespaces: Vec<String>,
     /// How long a request waits to hear where its session is.
     pub lookup_timeout: Duration,
     /// Load never moves a conversation.

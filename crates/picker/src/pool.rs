@@ -1,6 +1,6 @@
 //! The engines, and which of them gets a request. It does no I/O.
 //!
-//! Engines that are down or being drained are left out while there are others. Each of the rest costs its load, what its
+//! Engines that lack the request's model or adapter, are down or are being drained are left out while there are others. Each of the rest costs its load, what its
 //! node would have to fetch, and a fixed price if the conversation would move. So an uneven load moves the small
 //! conversations, and those that are only on disk.
 //!
@@ -20,7 +20,7 @@ use tensorkeel_client::{Name, TurnCosts};
 use tokio::time::Instant;
 
 use crate::conversations::{Conversations, LastTurn};
-use crate::request::Request;
+use crate::request::{Model, Request};
 
 /// The first choice, and those to which Envoy may turn if it cannot connect.
 const MAX_PICKED: usize = 3;
@@ -71,6 +71,8 @@ pub(crate) struct Fetch {
 struct Engine {
     node: Name,
     is_down: bool,
+    /// Its models and adapters, if it has said which.
+    models: Option<BTreeSet<Model>>,
     /// Its running and waiting requests, as it last said.
     reported: u64,
     /// How many it has been sent in all, and how many of those that report may include.
@@ -132,13 +134,26 @@ impl Pool {
         }
     }
 
+    pub(crate) fn set_models(&mut self, engine: SocketAddr, models: Option<BTreeSet<Model>>) {
+        if let Some(engine) = self.engines.get_mut(&engine) {
+            engine.models = models;
+        }
+    }
+
     /// Routes `request`. The layer has `found` sessions of its name in so many namespaces.
     pub(crate) fn pick(&mut self, now: Instant, request: &Request, found: &[TurnCosts]) -> Pick {
         self.fade(now);
         let last = self.conversations.last_turn(request);
         let homes = last.map(|it| it.homes).unwrap_or_default();
+        // A hint need have no body.
+        let model = request.model.or(last.and_then(|it| it.model).filter(|_| request.is_hint));
+        let last = last.filter(|it| self.engines.get(&it.engine).is_none_or(|engine| engine.serves(model)));
         let last_node = last.and_then(|it| self.engines.get(&it.engine)).map(|it| &it.node);
-        let namespace = homes.choose(found, last_node);
+        let lacks = |node: &Name| {
+            let mut beside = self.engines.values().filter(|it| it.node == *node).peekable();
+            beside.peek().is_some() && !beside.any(|it| it.serves(model))
+        };
+        let namespace = homes.choose(found, last_node, |home| !lacks(home));
         let costs = namespace.map(|at| &found[at]);
         let prompt_size = request.prefixes.last().map(|(bytes, _)| self.prompt_bytes.add(*bytes as f64));
         let session_size = costs.map(|it| self.session_bytes.add(it.bytes as f64));
@@ -146,7 +161,7 @@ impl Pool {
         let hinted = last.and_then(|it| it.hinted).filter(|at| now.duration_since(*at) < HINT_LIFETIME);
 
         let engines =
-            self.rank(request, last.map(|it| LastTurn { hinted, ..it }), costs, size.unwrap_or(1.0));
+            self.rank(request, model, last.map(|it| LastTurn { hinted, ..it }), costs, size.unwrap_or(1.0));
         // A hint of which nothing is known would only bind its turn to a blind choice.
         let Some(&first) = engines.first().filter(|_| size.is_some() || !request.is_hint) else {
             return Pick { engines, fetch: None };
@@ -160,7 +175,7 @@ impl Pool {
         }
         let (node, hinted) = (engine.node.clone(), request.is_hint.then(|| counted.unwrap_or(now)));
         self.conversations
-            .remember(request, LastTurn { engine: first, size, hinted, homes: homes.after(found) });
+            .remember(request, LastTurn { engine: first, model, size, hinted, homes: homes.after(found) });
         let fetch = namespace.zip(request.session.clone()).map(|(namespace, session)| Fetch {
             namespace,
             session,
@@ -192,12 +207,17 @@ impl Pool {
     fn rank(
         &self,
         request: &Request,
+        model: Option<Model>,
         last: Option<LastTurn>,
         costs: Option<&TurnCosts>,
         size: f64,
     ) -> Vec<SocketAddr> {
         let allowed = |address| request.subset.as_ref().is_none_or(|subset| subset.contains(address));
-        let engines = Vec::from_iter(self.engines.iter().filter(|(address, _)| allowed(address)));
+        let mut engines = Vec::from_iter(self.engines.iter().filter(|(address, _)| allowed(address)));
+        // If none has it, an engine may yet load it on demand, or else gives the right error.
+        if engines.iter().any(|(_, engine)| engine.serves(model)) {
+            engines.retain(|(_, engine)| engine.serves(model));
+        }
         let mean =
             |of: fn(&Engine) -> f64| engines.iter().map(|(_, it)| of(it)).sum::<f64>() / engines.len() as f64;
         let (requests, work) = (mean(Engine::requests) + SLACK_REQUESTS, mean(|it| it.work) + SLACK_CONTEXTS);
@@ -258,6 +278,7 @@ impl Engine {
         Self {
             node,
             is_down: false,
+            models: None,
             reported: 0,
             sent: 0,
             sent_before_report: 0,
@@ -265,6 +286,10 @@ impl Engine {
             last_pick: 0,
             prefixes,
         }
+    }
+
+    fn serves(&self, model: Option<Model>) -> bool {
+        self.models.as_ref().zip(model).is_none_or(|(models, model)| models.contains(&model))
     }
 
     fn requests(&self) -> f64 {

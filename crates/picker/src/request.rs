@@ -17,6 +17,8 @@ pub struct Request {
     pub session: Option<String>,
     /// The name of its tenant.
     pub tenant: Option<String>,
+    /// The model or the LoRA adapter that it names.
+    pub model: Option<Model>,
     /// The length and the hash of some prefixes of its prompt, the shortest first. They are of text, not tokens.
     pub prefixes: Vec<(usize, u64)>,
     /// The gateway allows only these engines.
@@ -24,6 +26,10 @@ pub struct Request {
     /// It only says that such a request is about to come.
     pub is_hint: bool,
 }
+
+/// The hash of a model's or an adapter's name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Model(u64);
 
 /// The fields that matter of OpenAI's completions, chats and responses.
 #[derive(Deserialize)]
@@ -46,6 +52,7 @@ impl Request {
         let [model, salt, tools, prompt] = [body.model, body.cache_salt, body.tools, body.prompt]
             .map(|field| field.map_or(&[][..], |field| field.get().as_bytes()));
         self.tenant = serde_json::from_slice::<String>(salt).ok().and_then(|salt| tenant_in(&salt));
+        self.model = serde_json::from_slice::<String>(model).ok().as_deref().map(Model::named);
         let mut hash = [model, salt].into_iter().fold(0, XxHash3_64::oneshot_with_seed);
         let (text, mut start) = ([tools, prompt].concat(), 0);
         for end in Self::prefix_lengths(text.len()) {
@@ -58,6 +65,12 @@ impl Request {
     pub fn prefix_lengths(bytes: usize) -> impl Iterator<Item = usize> {
         let next = |end: &usize| Some(end + MIN_STEP_BYTES.max(end / STEP_DIVISOR));
         std::iter::successors(Some(MIN_STEP_BYTES), next).take_while(move |end| *end <= bytes)
+    }
+}
+
+impl Model {
+    pub(crate) fn named(name: &str) -> Self {
+        Self(XxHash3_64::oneshot(name.as_bytes()))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The gRPC server: one stream for each HTTP request, and the standard health service.
+//! The gRPC server: one stream for each HTTP request, and the standard health service. Its port also serves `sessions`.
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -15,10 +15,10 @@ use tonic_health::ServingStatus;
 use tonic_prost::ProstCodec;
 use tower::{ServiceExt, service_fn};
 
-use crate::Service;
 use crate::exchange::{Exchange, MAX_BODY_BYTES};
 use crate::ext_proc::{ProcessingRequest, SERVICE};
 use crate::tls::Tls;
+use crate::{Service, sessions};
 
 /// Envoy sends a buffered body in one message, which may be somewhat over its own limit.
 const MAX_MESSAGE_BYTES: usize = 2 * MAX_BODY_BYTES;
@@ -32,17 +32,21 @@ pub(crate) async fn serve(
     for name in ["liveness", "readiness", SERVICE] {
         reporter.set_service_status(name, ServingStatus::Serving).await;
     }
+    let knows_callers = tls.is_some();
     let routes = service_fn(move |request: http::Request<Body>| {
         let (service, health) = (service.clone(), health.clone());
         async move {
             match request.uri().path().trim_start_matches('/').split_once('/') {
                 Some((SERVICE, "Process")) => Ok::<_, Infallible>(process(service, request).await),
+                Some(("api", _)) => {
+                    Ok(sessions::respond(&service, request.into_parts().0, knows_callers).await)
+                }
                 _ => health.oneshot(request).await,
             }
         }
     });
     let connections = TcpIncoming::from(listener).with_nodelay(Some(true));
-    let server = Server::builder().max_concurrent_streams(None);
+    let server = Server::builder().accept_http1(true).max_concurrent_streams(None);
     match tls {
         Some(tls) => server.serve_with_incoming(routes, tls.admit(connections)).await,
         None => server.serve_with_incoming(routes, connections).await,

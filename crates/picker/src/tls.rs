@@ -60,7 +60,7 @@ impl Tls {
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier(&credentials)?)
             .with_single_cert(credentials.chain(), credentials.key())?;
-        config.alpn_protocols = vec![b"h2".into()];
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Ok((credentials, Arc::new(config).into()))
     }
 }

@@ -213,3 +213,40 @@ fn a_conversation_without_a_name_stays_where_it_last_went_although_another_engin
         assert_eq!(first(&mut pool, &prompt(&Vec::from_iter(1..=len)), &[]), 1);
     }
 }
+
+/// Engines 0 and 1 have the model `large`, and 1 also its adapter. The others have `small`.
+fn pool_of_two_models() -> Pool {
+    let mut pool = pool();
+    for (engine, names) in (0..).zip([&["large"][..], &["large", "adapter"], &["small"], &["small"]]) {
+        pool.set_models(address(engine), Some(names.iter().copied().map(Model::named).collect()));
+    }
+    pool
+}
+
+#[test]
+fn only_engines_with_the_model_or_the_adapter_are_picked_unless_none_has_it() {
+    let mut pool = pool_of_two_models();
+    report(&mut pool, [0, 1000, 0, 0]);
+    let mut picked = |model| {
+        let request = Request { model: Some(Model::named(model)), ..Request::default() };
+        BTreeSet::from_iter(pick(&mut pool, &request, &[]).engines.iter().map(SocketAddr::port))
+    };
+
+    assert_eq!(["large", "adapter", "small"].map(&mut picked), [[0, 1].into(), [1].into(), [2, 3].into()]);
+    assert_eq!(picked("unknown").len(), MAX_PICKED);
+}
+
+#[test]
+fn a_session_that_uses_two_models_goes_to_each_one_s_home_and_its_hint_to_the_last() {
+    let mut pool = pool_of_two_models();
+    let mut turn = |model: Option<&str>| {
+        let (session, is_hint) = (Some("agent".into()), model.is_none());
+        let request = Request { session, model: model.map(Model::named), is_hint, ..Request::default() };
+        let Pick { engines, fetch } = pick(&mut pool, &request, &[2, 1].map(|it| at_home(&node(it), 1000)));
+        assert_eq!(fetch, None);
+        engines[0].port().min(2)
+    };
+
+    let turns = [Some("large"), Some("small"), None, Some("large"), None, Some("large")];
+    assert_eq!(turns.map(&mut turn), [1, 2, 2, 1, 1, 1]);
+}

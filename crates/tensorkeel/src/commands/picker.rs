@@ -16,15 +16,15 @@ pub(crate) struct Args {
     /// Where Envoy connects
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9002")]
     listen: SocketAddr,
-    /// A directory with ca.crt, tls.crt and tls.key. Callers then need TLS, and a certificate from that authority
+    /// A directory with ca.crt, tls.crt and tls.key. Callers then need TLS, and a certificate from that authority, and may also free sessions
     #[arg(long, value_name = "DIR")]
     certs: Option<PathBuf>,
     /// Listens beyond loopback without --certs, where anybody may call it and prompts travel in clear
     #[arg(long, conflicts_with = "certs")]
     insecure: bool,
-    /// The namespaces of the engines' sessions, with * for any text. The default fits vLLM's first rank
-    #[arg(long, short, value_name = "PATTERN", default_value = "vllm/*/r0of*")]
-    namespace: String,
+    /// The namespaces of the engines' sessions, with * for any text. Repeat it for more. The default fits vLLM's first rank, and SGLang
+    #[arg(long, short, value_name = "PATTERN", default_values = ["vllm/*/r0of*", "sglang/*"])]
+    namespace: Vec<String>,
     /// How long a request waits to hear where its session is
     #[arg(long, value_name = "DURATION", default_value_t = LOOKUP_TIMEOUT.into())]
     lookup_timeout: humantime::Duration,
@@ -50,7 +50,7 @@ pub(crate) fn run(
         listen,
         endpoints,
         socket: socket.unwrap_or_else(default_socket),
-        namespace,
+        namespaces: namespace,
         lookup_timeout: lookup_timeout.into(),
         stay_home,
     };

@@ -29,6 +29,7 @@ mod migration_faults;
 mod moves;
 mod operator;
 mod overload;
+mod picker;
 mod policies;
 mod recorded;
 mod replacing;
