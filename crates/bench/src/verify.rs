@@ -102,8 +102,9 @@ impl Answer<'_> {
                 let check = move || {
                     let (checked, seed) = (batch.checked(own.clone(), Share::ALL), rand::random::<u64>());
                     let (first, end) = (start + own.start, start + own.start + checked.len());
-                    let unread = (first..).zip(checked.iter()).skip(first_new.saturating_sub(first) as usize);
-                    let failed = unread.filter(|(position, block)| {
+                    let read = first_new.clamp(first, end) - first;
+                    let unread = checked.checked(read..checked.len(), Share::ALL);
+                    let failed = (first + read..).zip(unread.iter()).filter(|(position, block)| {
                         let expected = findings.bytes(part, new[(position - first_new) as usize]);
                         !same_in_each_page(block.data(), expected, mix(seed ^ u64::from(*position)))
                     });

@@ -14,6 +14,9 @@ use crate::connection::Effect;
 use crate::deadline::Deadline;
 use crate::payload::{MAX_CALLER_BYTES, on_threads, outcome_of, threads_for};
 
+/// Threads share a check in so many pieces each, so that one which is held up leaves its share to the others.
+const CLAIMS_PER_THREAD: usize = 16;
+
 /// When the bytes of a view are checked. One that is joined from several has the greatest of theirs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Checking {
@@ -102,7 +105,7 @@ impl Blocks {
     /// A block that does not match its version is an [`Error::Miss`], and the node is told to drop it.
     pub fn verify(&self) -> Result<()> {
         let namespace = self.0.namespace.digest();
-        let damaged = self.first_damaged(0..self.len(), 1, |at| self.get(at), |it| it.is_intact(namespace));
+        let damaged = self.first_damaged(0..self.len(), 1, |_| true, |it| it.is_intact(namespace));
         let Some(position) = damaged else { return Ok(()) };
         self.report(position);
         Err(Error::Miss(format!("block {position} does not match its checksum")))
@@ -125,26 +128,39 @@ impl Blocks {
     /// The first of `positions` whose data is damaged, among those that are left for this `share` to check.
     fn first_unsound(&self, positions: Range<u32>, share: Share) -> Option<u32> {
         let namespace = self.0.namespace.digest();
-        let due = |at| (!self.span_of(at).is_checked).then(|| self.get(at))?.filter(|it| share.has(it));
         let ranks = self.0.part.ranks() * share.among as usize;
-        self.first_damaged(positions, ranks, due, |block| block.is_own_part_intact(namespace))
+        let is_intact = |block: Block| !share.has(&block) || block.is_own_part_intact(namespace);
+        self.first_damaged(positions, ranks, |span| !span.is_checked, is_intact)
     }
 
     /// Much work is spread over a few threads. So many `ranks` are doing the same, on the same processors.
-    fn first_damaged<'a>(
+    fn first_damaged(
         &self,
         positions: Range<u32>,
         ranks: usize,
-        due: impl Fn(u32) -> Option<Block<'a>> + Sync,
+        is_due: impl Fn(&Span) -> bool + Sync,
         is_intact: impl Fn(Block) -> bool + Sync,
     ) -> Option<u32> {
+        let first_among = |positions: Range<u32>| {
+            let mut end = positions.start;
+            self.spans(positions).into_iter().find_map(|span| {
+                end += span.blocks;
+                let index = self.blocks_of(Some(span).filter(&is_due)?).position(|it| !is_intact(it))?;
+                Some(end - span.blocks + index as u32)
+            })
+        };
+        // A chunk's blocks are mostly alike.
+        let bytes = |span: Span| self.blocks_of(span).next().map_or(0, |it| it.size() * span.blocks as usize);
+        let bytes = self.spans(positions.clone()).into_iter().filter(&is_due).map(bytes).sum();
+        let threads = threads_for(bytes, positions.len(), ranks);
+        let step = positions.len().div_ceil(CLAIMS_PER_THREAD * threads.max(1)) as u32;
         let next = AtomicU32::new(positions.start);
         let first_damaged = || {
-            let claimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
-            claimed.take_while(|at| *at < positions.end).find(|&at| due(at).is_some_and(|it| !is_intact(it)))
+            let claimed = std::iter::repeat_with(|| next.fetch_add(step, Relaxed));
+            let mut claimed = claimed.take_while(|at| *at < positions.end);
+            claimed.find_map(|at| first_among(at..positions.end.min(at + step)))
         };
-        let bytes = positions.clone().filter_map(&due).map(|block| block.size()).sum();
-        on_threads(threads_for(bytes, positions.len(), ranks), first_damaged).into_iter().flatten().min()
+        on_threads(threads, first_damaged).into_iter().flatten().min()
     }
 
     fn span_of(&self, position: u32) -> Span {

@@ -285,10 +285,12 @@ impl Blocks {
 
     /// Every block, in order.
     pub fn iter(&self) -> impl Iterator<Item = Block<'_>> {
-        self.0.view.spans.iter().flat_map(move |&span| {
-            let blocks = self.0.connection.mapping.span(span).expect(PINNED);
-            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self))
-        })
+        self.0.view.spans.iter().flat_map(|&span| self.blocks_of(span))
+    }
+
+    fn blocks_of(&self, span: Span) -> impl Iterator<Item = Block<'_>> {
+        let blocks = self.0.connection.mapping.span(span).expect(PINNED);
+        (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self))
     }
 
     /// How many of the first blocks have so many `bytes` of [data](Block::data).
