@@ -7,12 +7,19 @@ use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use tensorkeel_core::Result;
 use tensorkeel_memory::Chunk;
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use super::account::{Charge, Permit};
+
+/// A view costs each rank a call and a wake-up. So views are this far apart, unless the fetch ends sooner,
+const PACE: Duration = Duration::from_millis(16);
+/// or this fraction of its time so far. The engine then ends little later than it would with a view for each chunk.
+const PACE_DIVISOR: u32 = 8;
 
 /// Where a fetch puts consecutive blocks. Once their engine has lost interest, they are dropped.
 pub(crate) struct Feed(Weak<Backlog>);
@@ -29,6 +36,9 @@ pub(super) struct Backlog {
     is_recovered: Cell<bool>,
     end: OnceCell<Result<Missed>>,
     changed: Notify,
+    began: Instant,
+    /// When the next view may be given.
+    due: Cell<Instant>,
     guard: Guard,
 }
 
@@ -109,9 +119,21 @@ impl Backlog {
     /// Both ends, for about `wanted` blocks.
     pub(super) fn new(permit: Rc<Permit>, wanted: u32, checks: u64) -> (Rc<Self>, Feed) {
         let (parts, is_stale, is_recovered, end, changed, guard) = Default::default();
-        let awaited = Cell::new(wanted);
-        let this =
-            Rc::new(Self { permit, checks, parts, awaited, is_stale, is_recovered, end, changed, guard });
+        let (awaited, began) = (Cell::new(wanted), Instant::now());
+        let due = Cell::new(began);
+        let this = Rc::new(Self {
+            permit,
+            checks,
+            parts,
+            awaited,
+            is_stale,
+            is_recovered,
+            end,
+            changed,
+            began,
+            due,
+            guard,
+        });
         let feed = Feed(Rc::downgrade(&this));
         (this, feed)
     }
@@ -121,6 +143,10 @@ impl Backlog {
         while self.parts.borrow().is_empty() && self.end.get().is_none() {
             self.changed.notified().await;
         }
+        while self.end.get().is_none() && Instant::now() < self.due.get() {
+            drop(timeout_at(self.due.get(), self.changed.notified()).await);
+        }
+        self.due.set(Instant::now() + PACE.min(self.began.elapsed() / PACE_DIVISOR));
         let parts = Vec::from_iter(self.parts.take().into_iter().map(|(chunk, blocks, _)| (chunk, blocks)));
         let (missed, arriving) = match self.end.get() {
             Some(Ok(missed)) => (*missed, 0),
