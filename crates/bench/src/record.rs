@@ -16,7 +16,7 @@ use crate::trace::Host;
 const RECOMPUTE: Duration = Duration::from_millis(2);
 /// What a fetch is worth to engines that recompute at that cost.
 pub const FETCH_LIMIT: FetchLimit =
-    FetchLimit { base: Duration::from_secs(1), per_block: RECOMPUTE, max: Duration::from_secs(4) };
+    FetchLimit { base: Duration::from_secs(1), per_block: RECOMPUTE, max: TIMEOUT };
 /// How long anything is retried, and the wait of a turn that never succeeds.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
