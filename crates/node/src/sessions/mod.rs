@@ -117,6 +117,11 @@ impl Sessions {
             listed
                 .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
+        let judged = holdings.clone();
+        // A chain moves only with the put that follows its fetch.
+        holdings.store.memory().judge_departures_with(move |session| {
+            session.as_chain().is_some() || judged.with_copy(session, SessionCopy::role) == Some(Role::Needed)
+        });
         let (doubts, hints, parts, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());
         let farewells = Farewells::new(links, directory.clone());

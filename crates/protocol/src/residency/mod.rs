@@ -6,11 +6,13 @@
 //! them, unless a peer has ample capacity.
 //!
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
-//! `migration` chooses the sessions that leave, and `packing` those that shrink. [`Admission`] keeps turns from pinning everything.
+//! `migration` chooses the sessions that leave, and `packing` those that shrink. `departures` has what leaves for a turn elsewhere.
+//! [`Admission`] keeps turns from pinning everything.
 
 mod admission;
 mod change_log;
 mod compaction;
+mod departures;
 mod migration;
 mod packing;
 mod quota;
@@ -25,6 +27,8 @@ use std::time::Duration;
 
 pub use admission::{Admission, Demand, TicketId};
 use compaction::Compaction;
+pub use departures::DELIVERY_LIFETIME;
+use departures::Departures;
 use migration::{Growth, Migration};
 pub use migration::{Sharer, followers};
 use packing::ReadBack;
@@ -37,6 +41,8 @@ use crate::Time;
 
 /// The longest wait for sessions to move away.
 const MIGRATION_WAIT: Duration = Duration::from_secs(4);
+/// So much of that may be spent on sessions that are leaving of their own accord.
+const DEPARTURE_WAIT: Duration = Duration::from_secs(1);
 /// After this much of it, later reservations leave what the moves free.
 const MOVES_OVERDUE: Duration = Duration::from_secs(1);
 /// The longest wait for chunks to be written. Drives take them many times faster than an engine could recompute them.
@@ -69,6 +75,7 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     waiters: VecDeque<Waiter<A::Request>>,
     /// Memory that nothing refers to any more but a pin, and since when.
     leaving: VecDeque<(Time, u64, P::Weak)>,
+    departures: Departures,
     compaction: Compaction,
     read_back: ReadBack,
     /// The only copies that have lately been evicted, and when the last was.
@@ -198,6 +205,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             migration,
             waiters,
             leaving,
+            departures: Departures::default(),
             compaction,
             read_back: ReadBack::default(),
             losses,
@@ -313,6 +321,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// `session` has been moved here, and stays for a moment.
     pub fn arrived(&mut self, now: Time, session: SessionId) {
         self.migration.arrived(now, session);
+    }
+
+    /// A turn on another node has received the entry `at` that time, and its conversation goes on there.
+    pub fn delivered(&mut self, at: Time, id: EntryId) {
+        self.departures.delivered(at, id, self.table.get(id));
     }
 
     /// Turns migration on or off.
@@ -460,8 +473,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
         let (mut cursor, mut may_lose, mut may_lose_sessions) = (claim.cursor(), false, false);
         loop {
-            let victim = self.next_victim(&mut cursor, claim);
-            let is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
+            let (before, mut victim) = (cursor.clone(), self.next_victim(&mut cursor, claim));
+            let mut is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
+            if is_loss && claim.is_urgent {
+                if let Some(id) = self.departures.next(now, &self.table, |id, it| claim.may_evict(id, it)) {
+                    (cursor, victim, is_loss) = (before, Some(id), false);
+                } else if let Some(until) = self.awaits_delivery_until(now, victim, *since) {
+                    return Attempt::Waits(Wait::Release, until);
+                }
+            }
             let until = claim.refuse_by.map_or(*since + WRITE_WAIT, |limit| limit.min(*since + WRITE_WAIT));
             let is_unwritten = victim.is_some_and(|id| self.table.get(id).is_unwritten());
             // Only copies must not go before a wait, after which the reservation may be refused.
@@ -495,6 +515,13 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
                 return Attempt::Granted(grant);
             }
         }
+    }
+
+    /// A departure frees memory sooner than a move would. No reservation waits to spare a chain that stays, though.
+    fn awaits_delivery_until(&self, now: Time, victim: Option<EntryId>, since: Time) -> Option<Time> {
+        let ((leaving, due), victim) = (self.departures.under_way(now)?, self.table.get(victim?));
+        let is_worth_it = !victim.was_put() || victim.session().is_some_and(|it| **it == *leaving);
+        Some(due.min(since + DEPARTURE_WAIT)).filter(|until| is_worth_it && now < *until)
     }
 
     /// A reservation leaves alone the free memory that is being compacted for an earlier one, once that has waited long.
@@ -711,7 +738,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// How much has to move away to satisfy those who wait for that, and to restore the watermark.
     fn shortfall_bytes(&mut self, now: Time) -> u64 {
         let below = self.migration.watermark_bytes().saturating_sub(self.available_bytes());
-        let is_at_stake = below > 0 && self.table.only_copy_is_next();
+        let is_at_stake =
+            below > 0 && self.departures.under_way(now).is_none() && self.table.only_copy_is_next();
         self.awaited_bytes() + if is_at_stake { below.saturating_sub(self.leaving_bytes(now)) } else { 0 }
     }
 

@@ -252,6 +252,11 @@ impl<P: Payload, T> Table<P, T> {
         self.entries[id.0 as usize].as_ref().expect("an entry outlives its references")
     }
 
+    /// The entry that has this number now, if any.
+    pub(super) fn try_get(&self, id: EntryId) -> Option<&Entry<P, T>> {
+        self.entries.get(id.0 as usize)?.as_ref()
+    }
+
     /// What the driver keeps with an entry.
     pub fn tag_mut(&mut self, id: EntryId) -> &mut T {
         &mut self.entries[id.0 as usize].as_mut().expect("an entry outlives its references").tag

@@ -5,6 +5,7 @@
 mod abandoned;
 mod cached;
 mod content;
+mod deliveries;
 mod packing;
 mod quotas;
 mod reads;
@@ -32,6 +33,7 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::cached::Cached;
 use self::content::{Content, KeyIndex, Tag};
+pub(super) use self::deliveries::Deliveries;
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
 pub(crate) use self::reads::Read;
@@ -83,9 +85,12 @@ pub struct Memory {
     pub(crate) held_weight_bytes: Cell<u64>,
     audit: OnceCell<Audit>,
     lister: OnceCell<Lister>,
+    deliveries: Deliveries,
+    is_leaving: OnceCell<Judge>,
 }
 
 type Audit = Box<dyn Fn(Option<Namespace>, u64) -> LocalBoxFuture<'static, ()>>;
+type Judge = Box<dyn Fn(&SessionId) -> bool>;
 type Lister = Box<dyn Fn(&SessionId, &mut dyn FnMut(&Cached))>;
 
 /// Who needs memory, and so what may be evicted for it.
@@ -172,6 +177,8 @@ impl Memory {
             views_may_follow: Notify::new(),
             audit: OnceCell::new(),
             lister: OnceCell::new(),
+            deliveries: Deliveries::default(),
+            is_leaving: OnceCell::new(),
         })
     }
 
@@ -316,6 +323,7 @@ impl Memory {
     fn drive(self: &Rc<Self>, input: impl FnOnce(&mut Residency<ArenaAllocator, Content, Tag>, Time)) {
         let mut residency = self.residency.borrow_mut();
         let due = residency.poll_timeout();
+        self.report_deliveries(&mut residency);
         IS_DECIDING.set(true);
         input(&mut residency, self.clock.now());
         IS_DECIDING.set(false);

@@ -96,8 +96,9 @@ impl Fetcher {
         let Transport { links, streams } = transport.clone();
         let (arena, offers) = (memory.arena().clone(), Offers::default());
         let forwarding = Forwarding::new(links.clone(), arena.clone(), offers.clone());
+        let deliveries = memory.deliveries();
         streams.serve(Service::Chunks, move |receiver, stream| {
-            serve::send_chunks(&arena, &offers, receiver, stream)
+            serve::send_chunks(&arena, &offers, &deliveries, receiver, stream)
         });
         let limits = Limits::new(processors, links.bytes_per_s()).on_rails(links.rails());
         let fetcher = Rc::new_cyclic(|this| Self {

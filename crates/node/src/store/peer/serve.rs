@@ -12,6 +12,7 @@ use tensorkeel_transport::{Stream, Urgency};
 use super::forwarding::Offers;
 use super::wire::{Description, Form, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
 use crate::store::disk::Complement;
+use crate::store::memory::Deliveries;
 use crate::store::partial::Partial;
 
 /// A reply with bytes goes in parts of this many chunks, so that neither end holds all of it both encoded and decoded.
@@ -58,6 +59,7 @@ pub(super) fn describe(
 pub(super) fn send_chunks(
     arena: &Arena,
     offers: &Offers,
+    deliveries: &Deliveries,
     receiver: NodeId,
     stream: &mut Stream,
 ) -> io::Result<()> {
@@ -111,7 +113,11 @@ pub(super) fn send_chunks(
     }
     stream.write_mapped(file, &raw, chunks.clone(), urgency)?;
     // The socket reads the arena itself, so the stream holds the chunks until this arrives or the peer is gone.
-    stream.receive(Urgency::Turn).map(|Receipt| ())
+    let Receipt = stream.receive(Urgency::Turn)?;
+    if began.is_some() {
+        deliveries.note(chunks.iter().flatten().map(Chunk::id));
+    }
+    Ok(())
 }
 
 fn form_of<'a>(stream: &Stream, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> Form {

@@ -308,7 +308,7 @@ fn a_source_that_answers_pings_may_take_its_time() {
         let (store, pings) = (slow.store.clone(), std::sync::Mutex::new(pings));
         slow.transport.streams.serve(Service::Chunks, move |from, stream| {
             pings.lock().unwrap().iter().nth(30);
-            serve::send_chunks(&store, &Offers::default(), from, stream)
+            serve::send_chunks(&store, &Offers::default(), &Default::default(), from, stream)
         });
         assert_eq!(fetch(&here.fetcher(&[&slow]), &chunks, &[&slow]).await, Ok(()));
     });
@@ -327,7 +327,7 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
                 (source.store.clone(), tokio::sync::mpsc::unbounded_channel());
             source.transport.streams.serve(Service::Chunks, move |from, stream| {
                 stream.set_timeout(Duration::from_millis(50))?;
-                serve::send_chunks(&store, &Offers::default(), from, stream)
+                serve::send_chunks(&store, &Offers::default(), &Default::default(), from, stream)
                     .inspect_err(|error| ended.send(error.kind()).unwrap())
             });
             let (streams, to) = (here.transport.streams.clone(), source.member.id);

@@ -121,7 +121,7 @@ fn two_nodes_that_are_referred_to_each_other_both_finish() {
         });
         let store = source.store.clone();
         source.transport.streams.serve(Service::Chunks, move |from, stream| {
-            serve::send_chunks(&store, &Offers::default(), from, stream)
+            serve::send_chunks(&store, &Offers::default(), &Default::default(), from, stream)
         });
 
         for arrivals in fetchers.each_ref().map(|fetcher| begin(fetcher, &chunks, &[&source], Purpose::Turn))
