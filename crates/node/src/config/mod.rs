@@ -101,6 +101,14 @@ impl Config {
     pub fn default_processors() -> usize {
         std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 32)
     }
+
+    /// How many transfers a fetch may run at once. Each waits for its source for half of its time.
+    ///
+    /// So a node that can use no more processors than its budget allows runs some more, and would otherwise leave them idle.
+    pub(crate) fn fetch_lanes(&self) -> usize {
+        let has_all = std::thread::available_parallelism().is_ok_and(|all| all.get() <= self.processors);
+        self.processors + if has_all { 4 } else { 0 }
+    }
 }
 
 /// Where a node keeps cache blocks on disk, and how hard it may work the drives.

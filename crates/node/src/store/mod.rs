@@ -79,7 +79,7 @@ impl Store {
         directory: Rc<Directory>,
         memory: Rc<Memory>,
     ) -> io::Result<Rc<Self>> {
-        let fetcher = Fetcher::new(transport, memory.clone(), config.processors);
+        let fetcher = Fetcher::new(transport, memory.clone(), config.fetch_lanes());
         let promises = fetcher.promises().clone();
         fetcher.share_health(&directory);
         let manifests = Manifests::start(transport.links.clone(), memory.clone(), fetcher.clone());

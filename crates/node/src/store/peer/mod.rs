@@ -11,7 +11,7 @@
 //! When several nodes want the same chunks at once, their source refers each to the one before it, which forwards every
 //! block as soon as it has verified it. The source remains the fallback, so a forwarder too can cost only time.
 //!
-//! `plan` decides, `transfer` moves bytes, the `worker_pool` runs large transfers, `serve` is the other end, `referrals` and `forwarding`
+//! `plan` decides, `transfer` moves bytes, `serve` is the other end, `referrals` and `forwarding`
 //! make broadcast chains, and this module joins them.
 
 mod forwarding;
@@ -25,7 +25,6 @@ mod serve;
 mod tests;
 mod transfer;
 mod wire;
-mod worker_pool;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
@@ -39,20 +38,18 @@ use tensorkeel_core::inspect::Origin;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace, NodeId};
 use tensorkeel_memory::Chunk;
 use tensorkeel_transport::{Began, Channel, Links, Service, Streams, Transport, Urgency};
-use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tracing::warn;
 
 use self::forwarding::{Forwarding, Offers};
 pub(super) use self::manifests::Manifests;
-use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId, WIDE_BYTES};
+use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
 pub(crate) use self::possession::Possession;
 pub(super) use self::possession::Possessions;
 use self::preconnect::Preconnector;
 use self::referrals::Referrals;
 use self::wire::{Description, Message, Question};
-use self::worker_pool::WorkerPool;
 use super::blocking::spawn_blocking;
 use super::disk::{OwnFragment, OwnFragments};
 use super::incoming::{IncomingChunk, Outcome};
@@ -61,13 +58,15 @@ use super::transfer_handle::TransferHandle;
 use super::{Arrival, FetchError, Memory, Purpose};
 use crate::directory::{Directory, News};
 
+/// A fetch of this size keeps every lane busy for a while.
+const WIDE_BYTES: u64 = 128 << 20;
+
 /// A node's fetches.
 pub struct Fetcher {
     this: Weak<Self>,
     links: Rc<Links>,
     streams: Streams,
     memory: Rc<Memory>,
-    workers: WorkerPool,
     preconnector: Preconnector,
     plan: RefCell<Plan>,
     referrals: RefCell<Referrals>,
@@ -91,8 +90,8 @@ pub struct Want {
 }
 
 impl Fetcher {
-    /// Starts to serve `memory`'s chunks to peers. Fetches keep about `processors` busy at most. Call it on the control thread.
-    pub fn new(transport: &Transport, memory: Rc<Memory>, processors: usize) -> Rc<Self> {
+    /// Starts to serve `memory`'s chunks to peers. A fetch has so many `lanes` at most. Call it on the control thread.
+    pub fn new(transport: &Transport, memory: Rc<Memory>, lanes: usize) -> Rc<Self> {
         let Transport { links, streams } = transport.clone();
         let (arena, offers) = (memory.arena().clone(), Offers::default());
         let forwarding = Forwarding::new(links.clone(), arena.clone(), offers.clone());
@@ -100,11 +99,10 @@ impl Fetcher {
         streams.serve(Service::Chunks, move |receiver, stream| {
             serve::send_chunks(&arena, &offers, &deliveries, receiver, stream)
         });
-        let limits = Limits::new(processors, links.bytes_per_s()).on_rails(links.rails());
+        let limits = Limits::new(lanes, links.bytes_per_s()).on_rails(links.rails());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
             preconnector: Preconnector::default(),
-            workers: WorkerPool::new(limits.lanes, links.id().key.0 as usize),
             referrals: RefCell::default(),
             forwarding,
             promises: Promises::new(
@@ -162,13 +160,8 @@ impl Fetcher {
 
     /// Gets ready for a fetch of `bytes` from `source`, if that is large. It is cheap to repeat.
     pub fn expect_from(&self, source: NodeId, bytes: u64) {
-        if bytes < WIDE_BYTES {
-            return;
-        }
-        let limits = self.plan.borrow().limits();
-        self.preconnector.connect(&self.streams, source, limits.lanes);
-        if limits.wide_bytes.is_some() {
-            self.workers.ensure_started();
+        if bytes >= WIDE_BYTES {
+            self.preconnector.connect(&self.streams, source, self.plan.borrow().limits().lanes);
         }
     }
 
@@ -339,7 +332,7 @@ impl Fetcher {
     }
 
     /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
-    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, may_use_drives, chunks }: Order) {
+    async fn start(self: Rc<Self>, Order { id, source, urgency, may_use_drives, chunks }: Order) {
         let (handle, mut batch) = (Arc::new(TransferHandle::default()), Vec::with_capacity(chunks.len()));
         self.transfers.borrow_mut().insert(id, handle.clone());
         for (chunk, namespace, blocks) in chunks {
@@ -363,14 +356,8 @@ impl Fetcher {
         let began = self.promises.began(batch.iter().map(|incoming| incoming.id));
         let (started, bytes) = (Instant::now(), batch.iter().map(IncomingChunk::bytes).sum());
         let guard = handle.cancel_on_drop();
-        let (done, moving) = oneshot::channel();
-        let job =
-            move || drop(done.send(transfer::run(&streams, source, batch, own, (urgency, began), &handle)));
-        if is_wide {
-            self.workers.run(job)
-        } else {
-            drop(spawn_blocking(job))
-        }
+        let moving =
+            spawn_blocking(move || transfer::run(&streams, source, batch, own, (urgency, began), &handle));
         spawn_local(async move {
             let (outcomes, failure) = moving.await.unwrap_or((Vec::new(), Some(Failure::Broken)));
             drop(guard);
@@ -408,7 +395,6 @@ impl Fetcher {
     }
 
     fn tick(&self) {
-        self.workers.tick();
         let mut plan = self.plan.borrow_mut();
         for chunk in plan.wanted().into_iter().filter(|&chunk| !self.promises.is_wanted(chunk)) {
             plan.forget(chunk);

@@ -17,8 +17,8 @@ use tensorkeel_transport::{Down, Urgency};
 use tracing::{debug, warn};
 
 use self::forwarders::Forwarders;
+pub(super) use self::schedule::Limits;
 use self::schedule::Schedule;
-pub(super) use self::schedule::{Limits, WIDE_BYTES};
 pub(super) use self::sources::TICK;
 use self::sources::{Sources, Verdict};
 pub(super) use self::wanted::TransferId;
@@ -61,8 +61,6 @@ pub(super) struct Order {
     pub(super) id: TransferId,
     pub(super) source: NodeId,
     pub(super) urgency: Urgency,
-    /// Its fetch is large enough to keep every lane busy for a while.
-    pub(super) is_wide: bool,
     /// It is worth reading this node's own fragments of the chunks, so that the source can leave those out.
     pub(super) may_use_drives: bool,
     pub(super) chunks: Vec<(ChunkId, Namespace, Arc<[BlockInfo]>)>,

@@ -30,7 +30,6 @@ const ASSUMED_BYTES_PER_S: u64 = 1_250_000_000;
 /// A transfer takes chunks until it has a size in this range: large while much is left, then small.
 const MIN_TRANSFER_BYTES: u64 = 1 << 20;
 const MAX_TRANSFER_BYTES: u64 = 8 << 20;
-pub(in crate::store::peer) const WIDE_BYTES: u64 = 128 << 20;
 /// The most that a short turn takes of the link.
 const SHORT_TIME: Duration = Duration::from_millis(20);
 
@@ -54,8 +53,6 @@ pub(in crate::store::peer) struct Limits {
     /// A fetch up to this size takes its bytes over the control link.
     inline_bytes: u64,
     transfer_bytes: u64,
-    /// A turn's fetch of at least this size is wide, and only those use the worker pool.
-    pub(in crate::store::peer) wide_bytes: Option<u64>,
 }
 
 struct Fetch {
@@ -64,7 +61,6 @@ struct Fetch {
     is_long: bool,
     /// How much longer it leaves the link to those before it.
     yields_for: Duration,
-    is_wide: bool,
     unstarted_bytes: u64,
     chunks: VecDeque<ChunkId>,
 }
@@ -78,8 +74,8 @@ struct Transfer {
 }
 
 impl Limits {
-    pub(in crate::store::peer) fn new(processors: usize, link_bytes_per_s: Option<u64>) -> Self {
-        let lanes = processors.clamp(1, MAX_LANES);
+    pub(in crate::store::peer) fn new(lanes: usize, link_bytes_per_s: Option<u64>) -> Self {
+        let lanes = lanes.clamp(1, MAX_LANES);
         let Some(rate) = link_bytes_per_s else {
             return Self {
                 lanes,
@@ -88,7 +84,6 @@ impl Limits {
                 is_rate_known: false,
                 inline_bytes: MAX_INLINE_BYTES,
                 transfer_bytes: MAX_TRANSFER_BYTES,
-                wide_bytes: Some(WIDE_BYTES),
             };
         };
         Self {
@@ -101,8 +96,6 @@ impl Limits {
             inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
             // On a fast link, smaller ones would keep the control thread busy.
             transfer_bytes: (rate / 1000).clamp(MIN_TRANSFER_BYTES, MAX_TRANSFER_BYTES),
-            // The link is the limit, and not the processors.
-            wide_bytes: None,
         }
     }
 
@@ -157,11 +150,10 @@ impl Schedule {
         let bytes_before = self.fetches[..place].iter().map(|fetch| fetch.unstarted_bytes).sum();
         let yields_for =
             self.limits.wire_time(if is_long && self.limits.is_rate_known { bytes_before } else { 0 });
-        let is_wide = urgency == Urgency::Turn && self.limits.wide_bytes.is_some_and(|wide| bytes >= wide);
         self.last_id += 1;
         self.fetches.insert(
             place,
-            Fetch { id: self.last_id, urgency, is_long, yields_for, is_wide, unstarted_bytes: bytes, chunks },
+            Fetch { id: self.last_id, urgency, is_long, yields_for, unstarted_bytes: bytes, chunks },
         );
     }
 
@@ -204,9 +196,7 @@ impl Schedule {
     fn has_lane_for(&self, fetch: &Fetch, sources: &Sources) -> bool {
         let live = || self.transfers.values().filter(|transfer| !sources.is_suspect(transfer.source));
         let busy = |urgency| live().filter(|transfer| transfer.urgency == urgency).count();
-        // Some more wait in the worker pool's queue, so that its threads go on without waiting for this one.
-        let queued = if self.fetches.iter().any(|it| it.is_wide) { self.limits.lanes / 3 } else { 0 };
-        let lanes = self.limits.lanes + queued;
+        let lanes = self.limits.lanes;
         let long_turns = self.fetches.iter().filter(|it| it.is_long && it.unstarted_bytes > 0);
         match fetch.urgency {
             Urgency::Turn
@@ -245,7 +235,6 @@ impl Schedule {
             id: TransferId(self.last_id),
             source,
             urgency: fetch.urgency,
-            is_wide: fetch.is_wide,
             // Without a known rate, the link may well be faster than the processors.
             may_use_drives: self.limits.is_rate_known
                 && fetch.is_long

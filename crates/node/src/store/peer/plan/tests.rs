@@ -8,8 +8,6 @@ use super::*;
 const A: NodeId = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
 const B: NodeId = NodeId { key: NodeKey(2), incarnation: Incarnation(1) };
 const LANES: usize = 4;
-/// Those of a wide fetch, with what waits for the worker pool.
-const WIDE_LANES: usize = 5;
 
 /// A plan, and the descriptions that an honest source would give.
 struct Story {
@@ -174,7 +172,7 @@ fn a_stalled_source_keeps_no_lane_from_other_turns() {
     story.starts(&[A]);
     assert_eq!(story.wait(SUSPECT_TICKS, &[]), []);
     story.want(10..200, &[B], Urgency::Turn);
-    assert_eq!(story.starts(&[B]).len(), WIDE_LANES);
+    assert_eq!(story.starts(&[B]).len(), LANES);
 }
 
 #[test]
