@@ -229,8 +229,7 @@ impl Batches {
 
     /// The blocks at `positions`.
     pub(crate) fn blocks(&self, positions: Range<u32>) -> impl Iterator<Item = Block<'_>> {
-        self.within(positions)
-            .flat_map(|(_, batch, own)| batch.iter().skip(own.start as usize).take(own.len()))
+        self.within(positions).flat_map(|(_, batch, own)| batch.iter_within(own))
     }
 }
 

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use smallvec::SmallVec;
 use tensorkeel_client::{Blocks as Batch, Bytes, Share};
@@ -32,6 +33,8 @@ const INLINE_BYTES: usize = 512 << 10;
 /// What one random word costs, in bytes compared in sequence.
 const BYTES_PER_WORD: usize = 256;
 const AUDIT_BATCH: usize = 64;
+/// So much of an answer is audited by one thread.
+const AUDIT_SHARE_BYTES: usize = 128 << 20;
 const AUDIT_NICENESS: i32 = 10;
 
 /// How much of each answer is compared after the clock.
@@ -103,11 +106,12 @@ impl Answer<'_> {
                     let (checked, seed) = (batch.checked(own.clone(), Share::ALL), rand::random::<u64>());
                     let (first, end) = (start + own.start, start + own.start + checked.len());
                     let read = first_new.clamp(first, end) - first;
-                    let unread = checked.checked(read..checked.len(), Share::ALL);
-                    let failed = (first + read..).zip(unread.iter()).filter(|(position, block)| {
-                        let expected = findings.bytes(part, new[(position - first_new) as usize]);
-                        !same_in_each_page(block.data(), expected, mix(seed ^ u64::from(*position)))
-                    });
+                    let failed = (first + read..).zip(checked.iter_within(read..checked.len())).filter(
+                        |(position, block)| {
+                            let expected = findings.bytes(part, new[(position - first_new) as usize]);
+                            !same_in_each_page(block.data(), expected, mix(seed ^ u64::from(*position)))
+                        },
+                    );
                     findings.note(&wrong, failed.map(|(position, _)| position));
                     (end < start + own.end)
                         .then(|| findings.note_damage(&wrong, &batch, start, end - start..own.end))
@@ -133,11 +137,14 @@ impl Drop for Answer<'_> {
         let bytes =
             (expected.len() - known) * findings.contents.block_bytes() + expected.len() * BYTES_PER_WORD;
         if bytes <= INLINE_BYTES {
-            return findings.audit(&blocks, &expected, known as u32, &self.wrong);
+            return findings.audit(&blocks, 0, &expected, known as u32, &self.wrong);
         }
         let (findings, wrong, audit) = (findings.clone(), self.wrong.clone(), audits.lend());
         auditors.spawn_fifo(move || {
-            findings.audit(&blocks, &expected, known as u32, &wrong);
+            // An answer stays pinned until its audit ends, and one thread would take seconds over a long one.
+            let step = (AUDIT_SHARE_BYTES / findings.contents.block_bytes()).max(AUDIT_BATCH);
+            let shares = expected.par_chunks(step).enumerate();
+            shares.for_each(|(at, it)| findings.audit(&blocks, (at * step) as u32, it, known as u32, &wrong));
             drop((blocks, audit));
         });
     }
@@ -209,14 +216,15 @@ impl Checker {
 }
 
 impl Findings {
-    fn audit(&self, blocks: &Blocks, expected: &[Expected], known: u32, wrong: &Wrong) {
-        let (seed, all) = (rand::random::<u64>(), 0..expected.len() as u32);
+    /// `expected` has the blocks from position `start` on.
+    fn audit(&self, blocks: &Blocks, start: u32, expected: &[Expected], known: u32, wrong: &Wrong) {
+        let (seed, all) = (rand::random::<u64>(), start..start + expected.len() as u32);
         let readable =
             SmallVec::<[_; 1]>::from_iter(blocks.parts().map(|(part, it)| (part, it.readable(all.clone()))));
         let mut ranks =
             SmallVec::<[_; 1]>::from_iter(readable.iter().map(|(part, it)| (*part, it.blocks(all.clone()))));
         let mut batch = Vec::with_capacity(AUDIT_BATCH * ranks.len());
-        for (first, expected) in (0..).step_by(AUDIT_BATCH).zip(expected.chunks(AUDIT_BATCH)) {
+        for (first, expected) in (start..).step_by(AUDIT_BATCH).zip(expected.chunks(AUDIT_BATCH)) {
             for (position, &expected) in (first..).zip(expected) {
                 let derived =
                     || (position >= known).then(|| self.contents.version(expected.key, expected.bytes));

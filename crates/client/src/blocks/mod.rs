@@ -288,6 +288,11 @@ impl Blocks {
         self.0.view.spans.iter().flat_map(|&span| self.blocks_of(span))
     }
 
+    /// Those at `positions`, as far as there are any.
+    pub fn iter_within(&self, positions: Range<u32>) -> impl Iterator<Item = Block<'_>> {
+        self.spans(positions).into_iter().flat_map(|span| self.blocks_of(span))
+    }
+
     fn blocks_of(&self, span: Span) -> impl Iterator<Item = Block<'_>> {
         let blocks = self.0.connection.mapping.span(span).expect(PINNED);
         (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED), self))
