@@ -22,6 +22,8 @@ const FETCH_WAIT: Duration = Duration::from_secs(4);
 const VIEW_WAIT: Duration = Duration::from_secs(2);
 /// One that has waited for fetches still waits this long for views.
 const LEAST_VIEW_WAIT: Duration = Duration::from_millis(500);
+/// A search that lacks less than this fraction of its chain adds little.
+const LITTLE_DIVISOR: u64 = 8;
 
 /// A ticket of a session.
 pub(super) struct SharedTicket {
@@ -43,13 +45,24 @@ impl Sessions {
     /// Queues a search by keys that will fetch from `chain`. The ticket lasts while the use does.
     ///
     /// Later chains may take it on to so many `blocks`, which count as being like those of this one.
+    ///
+    /// One that adds little to what is here or on its way does not queue, just as one that finds everything here does not.
+    /// The requests of a conversation would otherwise each count all of it, and wait for each other's views.
     pub(crate) fn enter_search(&self, chain: &SessionId, blocks: u32) -> (Fetching, InUse) {
         let further = |copy: &SessionCopy<Cached>| {
             let len = copy.handle().len;
             copy.listed_bytes() / u64::from(len.max(1)) * u64::from(blocks.saturating_sub(len))
         };
         let further_bytes = self.holdings.with_copy(chain, further).unwrap_or(0);
-        (self.holdings.enter_with(chain, u32::MAX, further_bytes), InUse::new(&self.holdings, chain))
+        let adds_little = |copy: &SessionCopy<Cached>| {
+            let lacking = copy.chunks().iter().filter(|held| !self.holdings.may_have(held));
+            let lacking_bytes = further_bytes + lacking.map(|held| u64::from(held.chunk.bytes)).sum::<u64>();
+            lacking_bytes < copy.listed_bytes() / LITTLE_DIVISOR
+        };
+        let (adds_little, in_use) =
+            (self.holdings.with_copy(chain, adds_little) == Some(true), InUse::new(&self.holdings, chain));
+        let ticket = if adds_little { InUse::pass } else { InUse::ticket };
+        (self.holdings.enter_with(chain, u32::MAX, further_bytes, ticket), in_use)
     }
 
     /// Waits until that search may fetch, which may be never: the caller must bound this by `deadline`.
@@ -93,10 +106,16 @@ impl Sessions {
 impl Holdings {
     /// Queues a call that will gather the first `blocks` blocks of the local copy.
     pub(super) fn enter(self: &Rc<Self>, session: &SessionId, blocks: u32) -> Fetching {
-        self.enter_with(session, blocks, 0)
+        self.enter_with(session, blocks, 0, InUse::ticket)
     }
 
-    fn enter_with(self: &Rc<Self>, session: &SessionId, blocks: u32, further_bytes: u64) -> Fetching {
+    fn enter_with(
+        self: &Rc<Self>,
+        session: &SessionId,
+        blocks: u32,
+        further_bytes: u64,
+        ticket: fn(&InUse, Demand) -> Rc<SharedTicket>,
+    ) -> Fetching {
         let (mut demand, mut at_stake) = (Demand { bytes: further_bytes, absent_bytes: 0 }, 0);
         let copy = self.with_copy(session, |copy| {
             for (chunk, held) in copy.prefix(blocks).zip(copy.chunks()) {
@@ -106,7 +125,7 @@ impl Holdings {
             }
         });
         let in_use = InUse::new(self, session);
-        let shared = in_use.ticket(demand);
+        let shared = ticket(&in_use, demand);
         shared.fetching_calls.update(|calls| calls + 1);
         Fetching { shared, at_stake, had_copy: copy.is_some(), in_use }
     }

@@ -63,6 +63,7 @@ struct Users {
     /// This incarnation was at home here, and a drain or a migration has removed the copy that said so.
     left: Option<Stamp>,
     tickets: Vec<Rc<SharedTicket>>,
+    pass: Option<Rc<SharedTicket>>,
 }
 
 /// A chunk that was asked for.
@@ -483,6 +484,13 @@ impl InUse {
                 tickets.push_mut(SharedTicket::new(ticket)).clone()
             }
         }
+    }
+
+    /// Stands in for a ticket. It never waits, and keeps nobody out.
+    pub(super) fn pass(&self, demand: Demand) -> Rc<SharedTicket> {
+        let pass = SharedTicket::new(self.holdings.store.memory().note_view(demand.bytes));
+        let mut users = self.holdings.users.borrow_mut();
+        users.get_mut(&self.session).expect("a use has its entry").pass.insert(pass).clone()
     }
 }
 
