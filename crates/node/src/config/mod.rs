@@ -102,12 +102,13 @@ impl Config {
         std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 32)
     }
 
-    /// How many transfers a fetch may run at once. Each waits for its source for half of its time.
+    /// How many transfers a fetch may run at once.
     ///
-    /// So a node that can use no more processors than its budget allows runs some more, and would otherwise leave them idle.
+    /// A transfer waits for its source for half of its time, and shares the processors with a thread of each rank.
+    /// So a node that can use no more of them than its budget allows runs more. `journal/two-cores.md` has the figures.
     pub(crate) fn fetch_lanes(&self) -> usize {
         let has_all = std::thread::available_parallelism().is_ok_and(|all| all.get() <= self.processors);
-        self.processors + if has_all { 4 } else { 0 }
+        self.processors + if has_all { 10 } else { 0 }
     }
 }
 

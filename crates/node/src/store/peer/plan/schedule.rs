@@ -4,6 +4,7 @@
 //! a link would finish them all late. A turn may open one lane beyond the limit, so that a slow source holds up only its
 //! own fetch. On a link of known rate, a long turn does so only once those before it should have finished.
 //! There the first two long turns each have all the lanes. The link gives the second only what the first leaves.
+//! Processors keep no such order, so the second has fewer lanes where those are the limit.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +22,8 @@ use crate::store::peer::wire::{MAX_CHUNKS, MAX_INLINE_BYTES, Question};
 const MAX_TRANSFERS: usize = 64;
 const MAX_LANES: usize = 32;
 const LONG_TURNS: usize = 2;
+/// Where the lanes cannot fill the link, the second of those has this fraction of them.
+const SECOND_DIVISOR: usize = 4;
 const BACKGROUND_LANES: usize = 2;
 /// What one lane can be trusted to carry on a busy machine.
 const LANE_BYTES_PER_S: u64 = 600_000_000;
@@ -198,10 +201,12 @@ impl Schedule {
         let busy = |urgency| live().filter(|transfer| transfer.urgency == urgency).count();
         let lanes = self.limits.lanes;
         let long_turns = self.fetches.iter().filter(|it| it.is_long && it.unstarted_bytes > 0);
+        let place = long_turns.take(LONG_TURNS).position(|it| it.id == fetch.id);
         match fetch.urgency {
-            Urgency::Turn
-                if self.limits.is_rate_known && long_turns.take(LONG_TURNS).any(|it| it.id == fetch.id) =>
-            {
+            Urgency::Turn if self.limits.is_rate_known && place.is_some() => {
+                let shares_processors =
+                    place > Some(0) && (lanes as u64) < self.limits.bytes_per_s / LANE_BYTES_PER_S;
+                let lanes = if shares_processors { lanes.div_ceil(SECOND_DIVISOR) } else { lanes };
                 live().filter(|it| it.fetch == fetch.id).count() < lanes
             }
             Urgency::Turn => {

@@ -133,6 +133,15 @@ fn two_long_turns_have_lanes_and_a_third_waits_for_as_long_as_those_should_take(
 }
 
 #[test]
+fn a_second_long_turn_has_few_lanes_where_processors_are_the_limit() {
+    let mut story = Story { plan: Plan::new(Limits::new(LANES, Some(5_000_000_000))), ..Story::new() };
+    let [first, second] = [0..50, 50..100].map(|names| story.want(names, &[A], Urgency::Turn));
+    let started = story.starts(&[A]);
+    let lanes = |chunks: &[ChunkId]| started.iter().filter(|it| chunks.contains(&it.chunks[0].0)).count();
+    assert_eq!([lanes(&first), lanes(&second)], [LANES, 1]);
+}
+
+#[test]
 fn siblings_that_want_the_same_chunks_take_the_lanes_of_one() {
     let mut story = Story { plan: Plan::new(Limits::new(LANES, Some(100 << 20))), ..Story::new() };
     let [chunks, _] = [(); 2].map(|()| story.want(0..20, &[A], Urgency::Turn));
