@@ -267,8 +267,13 @@ impl Engine {
             } else {
                 cache.fork(&parent, &name, Some(turn.kept)).await
             };
-            if !matches!(forked, Err(Error::Miss(_) | Error::Conflict(_) | Error::Invalid(_))) {
-                return Ok(forked?.turn());
+            match forked {
+                Ok(session) => return Ok(session.turn()),
+                Err(error) if error.is_shed() => return Err(error),
+                Err(Error::Miss(_) | Error::Conflict(_) | Error::Invalid(_)) => {}
+                // Either session's shard may be down. The turn then finds the shared blocks by their keys.
+                Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         cache.turn(&name).await
