@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{Found, JointRequest, Provenance, Request, Response, Step};
 use tensorkeel_core::{Digest, Error, Key, KeyHash, Name, Namespace, Result, Version};
@@ -23,8 +23,19 @@ pub(crate) struct NamedRequest {
     name: Digest,
     /// How often it has asked each question.
     asked: Mutex<HashMap<Digest, u32>>,
-    /// What the first rank has passed on, by the hash of the key and by how often that had come before in its lookup.
-    given: Mutex<HashMap<(u64, u32), Version>>,
+    given: Mutex<Given>,
+}
+
+/// What the first rank has passed on, by the hashes of the keys.
+///
+/// A session may have one key several times, with other bytes. So each repeat of a key in a lookup counts by itself.
+#[derive(Default)]
+struct Given {
+    /// The first lookup's, until another has blocks to compare with them. Most requests make only one.
+    unindexed: Vec<(u64, Version)>,
+    /// By the number of the lookup, how often each key has come.
+    repeats: HashMap<(u32, u64), u32>,
+    versions: HashMap<(u64, u32), Version>,
 }
 
 /// What is looked for, as far as that tells a request's lookups apart.
@@ -44,9 +55,10 @@ pub(crate) struct Lookup {
     /// `None` once the last batch has been given.
     step: Option<Step>,
     is_stream: bool,
-    /// How many blocks the earlier batches had, and how often each key.
+    /// How many blocks the earlier batches had.
     given: u32,
-    repeats: HashMap<u64, u32>,
+    /// How many lookups its request had begun before.
+    number: u32,
 }
 
 impl NamedRequest {
@@ -93,10 +105,12 @@ impl Lookup {
         };
         let question = [&[kind, is_stream.into()][..], &count.to_le_bytes(), &namespace.digest().0, subject];
         let question = Digest::of(&question.concat());
-        let repeat = *request.asked.lock().entry(question).and_modify(|it| *it += 1).or_insert(0);
+        let mut asked = request.asked.lock();
+        let number = asked.values().map(|repeat| repeat + 1).sum();
+        let repeat = *asked.entry(question).and_modify(|it| *it += 1).or_insert(0);
         let step = Some(Step { request: request.name, question, repeat, batch: 0 });
         let (client, namespace) = (client.clone(), namespace.clone());
-        Ok(Some(Box::new(Self { client, namespace, step, is_stream, given: 0, repeats: HashMap::new() })))
+        Ok(Some(Box::new(Self { client, namespace, step, is_stream, given: 0, number })))
     }
 
     /// Whether this rank looks for itself.
@@ -134,7 +148,7 @@ impl Lookup {
                 let mut owed = Owed(&self.client, Some(step));
                 let found = find.await.inspect_err(|error| owed.fail(error.clone()))?;
                 let Some((blocks, provenance)) = found else { return Ok(None) };
-                let count = count_unrivalled(&self.client, &mut self.repeats, &blocks);
+                let count = count_unrivalled(&self.client, self.number, &blocks);
                 let blocks = blocks.missing_from(count);
                 owed.share(&blocks, provenance);
                 (blocks, provenance)
@@ -221,16 +235,22 @@ impl Drop for Owed<'_> {
 }
 
 /// How many of the first `blocks` are not another version of what the request has been given. It notes those.
-///
-/// A session may have one key several times, with other bytes. So each of the lookup's `repeats` counts by itself.
-fn count_unrivalled(client: &Client, repeats: &mut HashMap<u64, u32>, blocks: &Blocks) -> u32 {
+fn count_unrivalled(client: &Client, lookup: u32, blocks: &Blocks) -> u32 {
     let mut given = client.request.as_ref().expect("a lookup has a request").given.lock();
-    given.reserve(blocks.len() as usize);
-    repeats.reserve(blocks.len() as usize);
-    let unrivalled = blocks.iter().take_while(|block| {
-        let key = KeyHash::of(block.key()).to_bits();
-        let repeat = *repeats.entry(key).and_modify(|it| *it += 1).or_insert(0);
-        *given.entry((key, repeat)).or_insert(block.version()) == block.version()
-    });
-    unrivalled.count() as u32
+    let found = blocks.iter().map(|block| (KeyHash::of(block.key()).to_bits(), block.version()));
+    if lookup == 0 && given.versions.is_empty() {
+        given.unindexed.reserve(blocks.len() as usize);
+        given.unindexed.extend(found);
+        return blocks.len();
+    }
+    std::mem::take(&mut given.unindexed).into_iter().for_each(|block| _ = given.note(0, block));
+    found.take_while(|block| given.note(lookup, *block)).count() as u32
+}
+
+impl Given {
+    /// Whether no other version has been given.
+    fn note(&mut self, lookup: u32, (key, version): (u64, Version)) -> bool {
+        let repeat = *self.repeats.entry((lookup, key)).and_modify(|it| *it += 1).or_insert(0);
+        *self.versions.entry((key, repeat)).or_insert(version) == version
+    }
 }
