@@ -48,7 +48,7 @@ pub use planner::{
 };
 pub use queue::{Queued, Reference, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
-pub use reconcile::{Maker, Place, Step, Target};
+pub use reconcile::{Maker, Place, Step, Target, by_lot};
 pub use search::{Goal, Holdings, Locations, Search};
 pub use stripe::{Fragment, FragmentId, Layout};
 

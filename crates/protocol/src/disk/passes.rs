@@ -100,6 +100,8 @@ struct Last {
     ended: Time,
     /// The latest, and since when they have stood.
     tallies: (Vec<Tally>, Time),
+    /// The least [`Outline::shortfall`] since then. Writes that are under way raise that only for a moment.
+    shortfall: u32,
 }
 
 impl Passes {
@@ -138,8 +140,8 @@ impl Passes {
     /// A pass has seen all of `due`, and `left` some. It began with `outlines`.
     pub fn ended(&mut self, now: Time, due: &Due, outlines: BTreeMap<Stripe, Outline>, left: Vec<Unsettled>) {
         for (stripe, outline) in outlines.into_iter().filter(|(it, _)| due.stripes.contains(it)) {
-            self.stripes
-                .insert(stripe, Last { tallies: (outline.tallies.clone(), now), outline, ended: now });
+            let (tallies, shortfall) = ((outline.tallies.clone(), now), outline.shortfall());
+            self.stripes.insert(stripe, Last { tallies, shortfall, outline, ended: now });
         }
         self.leave(now, due, left);
     }
@@ -204,17 +206,15 @@ impl Passes {
 
     /// About how many chunks with a fragment here have less parity than their groups give. It asks nobody.
     ///
-    /// While a holder is away, those are all of its stripes. Until a pass has seen a changed group, they are what the
-    /// holder with the fewest has yet to get. From then on they are those that the passes have had to leave.
+    /// While a holder is away, those are all of its stripes. Otherwise they are what the holder with the fewest has yet to
+    /// get since the last pass, which leaves most chunks to others, or those that the passes here have had to leave.
     pub fn lacking_parity(&self, outlines: &BTreeMap<Stripe, Outline>) -> u64 {
         let of_stripe = |(stripe, outline): (&Stripe, &Outline)| {
-            let is_seen = self.stripes.get(stripe).is_some_and(|last| last.outline.has_nodes_of(outline));
+            let last = self.stripes.get(stripe).filter(|last| last.outline.has_nodes_of(outline));
             let left = self.lacking.get(stripe).copied().unwrap_or(0).min(outline.own_fragments);
-            u64::from(match outline.fewest_fragments {
-                None => outline.own_fragments,
-                Some(fewest) if !is_seen => left.max(outline.own_fragments.saturating_sub(fewest)),
-                Some(_) => left,
-            })
+            let most =
+                last.filter(|_| outline.fewest_fragments.is_some()).map_or(u32::MAX, |it| it.shortfall);
+            u64::from(left.max(outline.shortfall().min(most)))
         };
         outlines.iter().map(of_stripe).sum()
     }
@@ -234,6 +234,7 @@ impl Due {
 
 impl Last {
     fn has_drifted(&mut self, now: Time, outline: &Outline, for_size: Duration) -> bool {
+        self.shortfall = self.shortfall.min(outline.shortfall());
         if self.tallies.0 != outline.tallies {
             self.tallies = (outline.tallies.clone(), now);
         }
@@ -248,6 +249,11 @@ impl Outline {
     pub fn are_even(&self, one: NodeId, other: NodeId) -> bool {
         let tally = |node| self.nodes.iter().position(|it| it.0 == node).map(|at| self.tallies[at]);
         tally(one).is_some_and(|it| it.fragments > 0) && tally(one) == tally(other)
+    }
+
+    /// How many more fragments this node has than the holder with the fewest. One that is not present has none.
+    fn shortfall(&self) -> u32 {
+        self.own_fragments.saturating_sub(self.fewest_fragments.unwrap_or(0))
     }
 
     /// Whether only the tallies differ.

@@ -151,7 +151,7 @@ impl Target {
     /// The one node that makes fragments. A drain does its own.
     fn maker(&self, maker: Maker, missing: &[Place], found: &Locations) -> Option<NodeId> {
         let end = match maker {
-            Maker::ByLot(chunk) => usize::from(chunk.0.0[chunk.0.0.len() - 1]) % self.nodes.len(),
+            Maker::ByLot(chunk) => lot(chunk, self.nodes.len()),
             Maker::BeforeTheGap => {
                 let gap = missing.iter().find(|(node, _)| !self.unable.contains(node))?;
                 self.nodes.iter().position(|it| *it == gap.0)?
@@ -159,9 +159,23 @@ impl Target {
         };
         let holders = &self.nodes[..self.layout.fragments().len()];
         let is_aside = |node| matches!(maker, Maker::BeforeTheGap) && !holders.contains(&node);
-        let nodes = self.nodes[end..].iter().chain(&self.nodes[..end]).rev().copied();
-        nodes
+        backwards_from(&self.nodes, end)
             .filter(|node| found.0.iter().any(|(it, _)| it == node))
             .min_by_key(|it| (!self.leaving.contains(it), is_aside(*it)))
     }
+}
+
+/// A group's `nodes` in the order in which [`Maker::ByLot`] falls to them, if none is being drained.
+///
+/// Each but the first comes just after its successor in the group. So it makes nothing for as long as that one has a fragment.
+pub fn by_lot(nodes: &[NodeId], chunk: ChunkId) -> impl Iterator<Item = NodeId> {
+    backwards_from(nodes, lot(chunk, nodes.len()))
+}
+
+fn lot(chunk: ChunkId, nodes: usize) -> usize {
+    usize::from(chunk.0.0[chunk.0.0.len() - 1]) % nodes
+}
+
+fn backwards_from(nodes: &[NodeId], end: usize) -> impl Iterator<Item = NodeId> {
+    nodes[end..].iter().chain(&nodes[..end]).rev().copied()
 }

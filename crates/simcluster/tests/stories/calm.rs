@@ -150,6 +150,34 @@ fn neither_sound_writes_nor_a_busy_sessions_rewinds_have_holders_name_their_chun
 }
 
 #[test]
+fn a_repair_has_each_chunk_named_far_less_often_than_by_all_holders_to_all() {
+    const CHUNKS: u64 = 3000;
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(10).arg("--lease=2s")).await;
+        sim.rest(3).await;
+        append_singly(&sim, "agent", 0..CHUNKS).await;
+        sim.rest(15).await;
+        let holders = async || {
+            let mut holders = Vec::new();
+            for host in sim.running() {
+                holders.extend((sim.client(host).status().await?.disk.fragments == CHUNKS).then_some(host));
+            }
+            anyhow::Ok(holders)
+        };
+        sim.lose_power(*holders().await?.last().unwrap());
+
+        let work = sim.work_during(sim.rest(30)).await;
+
+        assert_eq!(holders().await?.len(), 8);
+        // A question and its answer take about 20 bytes for each chunk.
+        let questions = work.sent["Fragments"].bytes / CHUNKS / 20;
+        println!("{questions} questions a chunk, in {} messages", work.sent["Fragments"].messages);
+        assert!(questions < 7 * 8, "{questions} questions a chunk");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_drain_hands_small_fragments_over_many_at_a_time() {
     const CHUNKS: u64 = 2000;
     story(async || {

@@ -1,7 +1,8 @@
 //! Brings the chunks of which this node has fragments into line with their groups, in the background.
 //! [`Target`] decides, and [`Passes`] says when.
 //!
-//! A pass goes through the marks, pinned and recent records first, and asks each group about many chunks at once. Marks
+//! A pass goes through the marks, pinned and recent records first, and asks about many chunks at once. It asks the whole
+//! group only about those whose lot falls to this node, or that the next holder lacks. Marks
 //! are refreshed before its first write, so that nothing that was freed is written again. Chunks that have just been
 //! used do without that, since a holder that is late would otherwise have every owner asked.
 
@@ -21,7 +22,7 @@ use tensorkeel_core::{ChunkRef, DriveGroup, Namespace, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
-    Standing, Step, Stored, Tally, Target, Unsettled, Witness, Witnesses, is_leaving, layout_of,
+    Standing, Step, Stored, Tally, Target, Unsettled, Witness, Witnesses, by_lot, is_leaving, layout_of,
 };
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::yield_now;
@@ -248,11 +249,13 @@ impl Reconciler {
     }
 
     async fn walk(&self, due: &Due, pass: &Pass) {
-        let (mut seen, mut batch) = (BTreeSet::new(), Vec::new());
+        let (mut seen, mut batch, mut doubtful) = (BTreeSet::new(), Vec::new(), Vec::new());
         for checks in Vec::from_iter(&due.checks).chunks(MAX_ITEMS) {
             let kept =
                 checks.iter().flat_map(|(chunk, record)| self.kept_for(&Witness::of(**chunk, **record)));
-            let doubtful = self.check(kept.collect(), pass).await;
+            let kept = kept.map(|it| Kept { is_from_check: true, ..it });
+            let mut doubtful = self.check(kept.collect(), pass).await;
+            doubtful.sort_by_key(|it| it.stored.position);
             seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk, true)));
             self.visit(doubtful, due.are_checks_recent(self.groups.clock.now()), pass).await;
             yield_now().await;
@@ -279,12 +282,16 @@ impl Reconciler {
                 }
             }
             if batch.len() >= MAX_ITEMS {
-                self.visit(std::mem::take(&mut batch), false, pass).await;
+                doubtful.extend(self.check(std::mem::take(&mut batch), pass).await);
             } else if retry.is_none() {
                 yield_now().await;
             }
+            if doubtful.len() >= MAX_ITEMS {
+                self.visit(std::mem::take(&mut doubtful), false, pass).await;
+            }
         }
-        self.visit(batch, false, pass).await;
+        doubtful.extend(self.check(batch, pass).await);
+        self.visit(doubtful, false, pass).await;
         let mut seen = seen.into_iter();
         while seen.nth(FREED_AT_ONCE).is_some() {
             yield_now().await;
@@ -316,15 +323,14 @@ impl Reconciler {
         all
     }
 
-    /// Those of `chunks` of which this node or the next holder has anything but its own fragment.
+    /// Those of `chunks` for which this node may have a step to take, in their order.
+    ///
+    /// It has none if it and the next holder have just their own fragments, unless it is the first to whom the lot falls.
     async fn check(&self, chunks: Vec<Kept>, pass: &Pass) -> Vec<Kept> {
         // Most stripes have the same next holder, and questions that leave together wake it once.
         let each =
             by_stripe(chunks).into_iter().map(|(stripe, chunks)| self.check_stripe(stripe, chunks, pass));
-        let doubtful = join_all(each).await.into_iter().flatten();
-        let mut doubtful = Vec::from_iter(doubtful.map(|(_, it)| Kept { is_from_check: true, ..it }));
-        doubtful.sort_by_key(|it| it.stored.position);
-        doubtful
+        BTreeMap::from_iter(join_all(each).await.into_iter().flatten()).into_values().collect()
     }
 
     async fn check_stripe(
@@ -333,21 +339,33 @@ impl Reconciler {
         mut chunks: Vec<(usize, Kept)>,
         pass: &Pass,
     ) -> Vec<(usize, Kept)> {
-        let Some(group) = self.groups.in_force(stripe) else { return Vec::new() };
+        let Some(group) = self.groups.in_force(stripe) else {
+            chunks.retain(|(_, it)| it.is_retry || !it.is_from_check);
+            return chunks;
+        };
         let fragments = layout_of(&group).into_iter().flat_map(|it| it.fragments());
         let mut places = Vec::from_iter(group.holders.iter().map(|it| self.groups.life(*it)).zip(fragments));
         places.retain(|(node, _)| pass.expects(stripe, *node));
         let Some(own) = places.iter().position(|(node, _)| *node == self.groups.me) else { return chunks };
         let next = places[(own + 1) % places.len()];
-        // A check comes later than the next reports do, so the tallies count these chunks.
+        let (nodes, is_leaving) =
+            (Vec::from_iter(group.nodes().map(|it| self.groups.life(it))), self.is_leaving());
+        let is_first = |chunk| {
+            by_lot(&nodes, chunk).find(|node| places.iter().any(|it| it.0 == *node)) == Some(self.groups.me)
+        };
+        let is_open = |(_, it): &mut (_, Kept)| {
+            it.own != [places[own].1]
+                || it.is_retry
+                || !it.is_from_check && (is_leaving || is_first(it.stored.id.chunk))
+        };
+        let mut open = Vec::from_iter(chunks.extract_if(.., is_open));
+        // A check comes later than the next reports do, so the tallies count its chunks.
         if pass.outlines.get(&stripe).is_some_and(|it| it.are_even(self.groups.me, next.0)) {
-            chunks.retain(|(_, it)| it.own != [places[own].1]);
-            return chunks;
+            chunks.retain(|(_, it)| !it.is_from_check);
         }
         let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
-        let is_right =
-            |kept: &Kept, found: &Locations| kept.own == [places[own].1] && found.0.contains(&next);
-        chunks.into_iter().zip(found).filter(|(it, at)| !is_right(&it.1, at)).map(|it| it.0).collect()
+        open.extend(chunks.into_iter().zip(found).filter(|(_, at)| !at.0.contains(&next)).map(|it| it.0));
+        open
     }
 
     /// Settles `chunks` in their order, or leaves them for later.
