@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::groups::Groups;
 
-/// While the metadata store does not answer, it is asked no more often.
+/// While the metadata store does not answer, it is asked no more often. Nor is it to learn that one has been forgotten.
 const RETRY: Duration = Duration::from_secs(10);
 /// The least time between two reads, each of which serves all that have asked before it.
 const PACE: Duration = Duration::from_secs(1);
@@ -36,6 +36,8 @@ struct Known {
     /// When the last read began.
     read_at: Option<Instant>,
     has_failed: bool,
+    /// [`Groups::news`] at that time. A host expires by ceasing to be a member, and only then can a group lose sight of it.
+    news: u64,
 }
 
 impl Departed {
@@ -62,13 +64,16 @@ impl Departed {
         self.count().await.is_none_or(|count| count >= lacking.max(1))
     }
 
-    /// How many there are, as of this call or later. `None` if the metadata store does not say.
+    /// At least as many as this node's members and groups have lost. `None` if the metadata store does not say.
     async fn count(&self) -> Option<usize> {
         let (asked_at, mut known) = (Instant::now(), self.known.lock().await);
-        let is_due = |at: Instant| if known.has_failed { at + RETRY <= asked_at } else { at < asked_at };
+        let is_due = |at: Instant| match !known.has_failed && known.news != self.groups.news.get() {
+            true => at < asked_at,
+            false => (known.has_failed || !known.nodes.is_empty()) && at + RETRY <= asked_at,
+        };
         if known.read_at.is_none_or(is_due) {
             sleep_until(known.read_at.map_or(asked_at, |at| at + PACE)).await;
-            known.read_at = Some(Instant::now());
+            (known.read_at, known.news) = (Some(Instant::now()), self.groups.news.get());
             let names = self.catalog.departed().await;
             known.has_failed = names.is_err();
             let departed = BTreeSet::from_iter(names.ok()?.iter().map(NodeKey::of));

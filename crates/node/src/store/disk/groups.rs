@@ -3,7 +3,7 @@
 //! While the metadata store is down, a node goes by an *interim* group in place of a record whose holder is gone. That has
 //! the record's epoch and layout, and names all of its nodes. Nodes may differ on it, so nothing is erased on its word.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,7 +23,8 @@ use crate::directory::{Directory, News};
 
 /// A writer whose own group is full or hurt looks at those of this many members.
 const NEIGHBOURS: usize = 8;
-const SPOKESMAN_SECONDS: u64 = 60;
+/// Each turn of a spokesman takes a new link, which should serve several questions.
+const SPOKESMAN_SECONDS: u64 = 300;
 
 /// What this node knows of all groups.
 pub(super) struct Groups {
@@ -40,6 +41,8 @@ pub(super) struct Groups {
     interim: RefCell<BTreeMap<Stripe, Rc<DriveGroup>>>,
     /// The stripes whose records name this node.
     named: RefCell<BTreeSet<Stripe>>,
+    /// Counts the changes of members and of records.
+    pub(super) news: Rc<Cell<u64>>,
     /// When each node was last heard to have lost or evicted fragments, came back or got a place.
     pub(super) doubted: RefCell<BTreeMap<NodeKey, Time>>,
 }
@@ -61,7 +64,7 @@ impl Groups {
         grace: Duration,
         directory: Rc<Directory>,
     ) -> Rc<Self> {
-        let (health, (changed, records, interim, named, doubted)) =
+        let (health, (changed, records, interim, named, news, doubted)) =
             (RefCell::new(Health::new(grace)), Default::default());
         let this = Rc::new(Self {
             me,
@@ -74,11 +77,13 @@ impl Groups {
             records,
             interim,
             named,
+            news,
             doubted,
         });
-        let changed = this.changed.clone();
+        let (changed, count) = (this.changed.clone(), this.news.clone());
         this.directory.listen(move |news| {
             if matches!(news, News::Members) {
+                count.update(|it| it + 1);
                 changed.send_replace(());
             }
         });
@@ -91,6 +96,7 @@ impl Groups {
         if group.epoch <= known.epoch {
             return;
         }
+        self.news.update(|it| it + 1);
         let newcomers = group.holders.iter().filter(|it| !known.holders.contains(it));
         for node in newcomers {
             self.health.borrow_mut().reprieve(*node);
@@ -252,14 +258,17 @@ impl Groups {
         self.of(stripe).holders.iter().filter_map(of_holder).max().unwrap_or_default()
     }
 
-    /// Whether the holders of `stripe` are known to have kept all that they had `then`, as of their last reports.
+    /// Whether this node has the holders of `stripe` pinged to learn of their losses.
     ///
-    /// In a large cluster it has nobody pinged for that, or the holders of a shared prompt would hear from every host.
+    /// In a large cluster only a group's own nodes do, or the holders of a shared prompt would hear from every host.
+    pub(super) fn follows(&self, stripe: Stripe) -> bool {
+        !self.topology().is_large() || self.of(stripe).names(self.me.key)
+    }
+
+    /// Whether the holders of `stripe` are known to have kept all that they had `then`, as of their last reports.
     pub(super) fn is_intact_since(&self, stripe: Stripe, then: Time) -> bool {
-        let group = self.of(stripe);
-        let may_ping = !self.topology().is_large() || group.names(self.me.key);
-        may_ping
-            && group.holders.iter().all(|key| {
+        self.follows(stripe)
+            && self.of(stripe).holders.iter().all(|key| {
                 matches!(self.standing_of(*key), Some(Standing::Up(_)))
                     && self.doubted.borrow().get(key).is_some_and(|at| *at < then)
             })
@@ -270,7 +279,7 @@ impl Groups {
         let is_pinged = |key: &NodeKey| self.health.borrow().report(self.life(*key)).is_some();
         let turn = match group.holders.iter().all(is_pinged) {
             true => rand::random(),
-            false => self.me.key.0.wrapping_add(self.clock.now().0.as_secs() / SPOKESMAN_SECONDS),
+            false => self.me.key.0.wrapping_add(self.clock.now().0.as_secs()) / SPOKESMAN_SECONDS,
         };
         group.holders.get(turn.checked_rem(group.holders.len() as u64)? as usize).copied()
     }

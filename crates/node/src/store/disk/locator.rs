@@ -29,6 +29,8 @@ use crate::directory::{Directory, News};
 const LATECOMER_POLL: Duration = Duration::from_millis(100);
 /// A group that has lost nothing for this long is likely to stay so.
 const QUIET: Duration = Duration::from_secs(60);
+/// A spokesman's word on a chunk stands for this long, if nothing else is heard of its group. Drives evict what is idle first.
+const VOUCHED: Duration = QUIET;
 /// Whoever is intact since then has never been doubted.
 const EVER: Time = Time(Duration::from_nanos(1));
 
@@ -44,6 +46,8 @@ pub(super) struct Locator {
     last_id: Cell<u64>,
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
+    /// Chunks of groups that this node does not follow, with their groups' epochs, and when they were found.
+    vouched: RefCell<HashMap<(ChunkId, u64), Time>>,
     /// Those that the reconciler has yet to take.
     pub(super) reminders: RefCell<BTreeSet<Reminder>>,
 }
@@ -91,9 +95,18 @@ impl Locator {
         // A node that left a running cluster has handed its shards over, and saved none.
         let has_saved_shards = directory.machine().checkpoints().next().is_some();
         let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
-        let (last_id, searches, reminders) = Default::default();
-        let this =
-            Rc::new(Self { clock, groups, links, directory, last_id, searches, latecomers, reminders });
+        let (last_id, searches, vouched, reminders) = Default::default();
+        let this = Rc::new(Self {
+            clock,
+            groups,
+            links,
+            directory,
+            last_id,
+            searches,
+            latecomers,
+            vouched,
+            reminders,
+        });
         let locator = this.clone();
         this.directory.listen(move |news| {
             if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
@@ -230,11 +243,38 @@ impl Locator {
                 .locations
                 .iter()
                 .all(Locations::is_readable),
-            false => {
-                self.find(chunks, Goal::Census, Scope::Spot).await.locations.iter().all(|it| !it.0.is_empty())
-            }
+            false => self.spot(chunks).await,
         };
         are_there.then_some(quiet_since)
+    }
+
+    /// Whether the spokesmen of their groups have all of `chunks`, or lately had the last of each run: tails are evicted first.
+    ///
+    /// A shared prompt's holders would otherwise hear of every use of every session that begins with it.
+    async fn spot(&self, chunks: &[ChunkRef]) -> bool {
+        let now = self.clock.now();
+        let end_of = |run: &[ChunkRef]| {
+            let (last, stripe) = (run.last()?, run[0].stripe.filter(|it| !self.groups.follows(*it))?);
+            Some((last.id, self.groups.epoch(stripe)))
+        };
+        let is_fresh = |at: &Time| now.since(*at) < VOUCHED;
+        let is_vouched =
+            |run| end_of(run).is_some_and(|end| self.vouched.borrow().get(&end).is_some_and(is_fresh));
+        let runs = chunks.chunk_by(|one, next| one.stripe == next.stripe);
+        let runs = Vec::from_iter(runs.filter(|run| !is_vouched(run)));
+        let ends = Vec::from_iter(runs.iter().filter_map(|run| Some((end_of(run)?, now))));
+        let found = self.find(&runs.concat(), Goal::Census, Scope::Spot).await.locations;
+        let are_there = found.iter().all(|it| !it.0.is_empty());
+        if are_there {
+            let mut vouched = self.vouched.borrow_mut();
+            if vouched.len() + ends.len() > vouched.capacity() {
+                vouched.retain(|_, at| is_fresh(at));
+                let kept = vouched.len();
+                vouched.reserve(kept);
+            }
+            vouched.extend(ends);
+        }
+        are_there
     }
 
     /// Tells the group of each stripe how long ago chunks of it were read.
