@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Replays a trace on separate machines, each of which is a rack with an equal run of the hosts.
 
-Start an etcd, and then `play` on all machines at about the same time, by any means. Each measures bare round trips, starts
-its nodes, replays their share, makes the faults and leaves one small file. Gather those files, and `report` on them.
+Start an etcd, and then `play` on all machines at about the same time, by any means. Each measures bare round
+trips, starts its nodes, replays their share, makes the faults and leaves one small file. Gather those files,
+and `report` on them.
 """
 
 import argparse
@@ -154,7 +155,9 @@ class Machine:
             "part": self.folder / "part",
         }
         flags = (f"--{name}={value}" for name, value in settings.items())
-        return self.start("replayer.log", "bench-share", str(self.folder / "trace"), *flags, *self.args.share_arg)
+        return self.start(
+            "replayer.log", "bench-share", str(self.folder / "trace"), *flags, *self.args.share_arg
+        )
 
     def start(self, log: str, *words: str) -> subprocess.Popen[bytes]:
         with open(self.folder / log, "w") as file:
@@ -208,7 +211,7 @@ def limits(header: Json) -> list[str]:
 
 
 def probe(args: argparse.Namespace, addresses: list[str], path: Path) -> None:
-    """Sends datagrams the way of a commit: to one machine, on to another, and back. Writes when each left, and its fate."""
+    """Sends datagrams the way of a commit: to one machine, on to another, and back. Notes those that return."""
     with socket.socket(type=socket.SOCK_DGRAM) as link, open(path, "w", buffering=1) as file:
         link.bind((args.listen, args.port + PROBE))
 
@@ -216,7 +219,9 @@ def probe(args: argparse.Namespace, addresses: list[str], path: Path) -> None:
             if hops == len(way) - 1:
                 print([round(left, 2), round((time.monotonic() - steady) * 1e3, 2), *way[1:3]], file=file)
             else:
-                link.sendto(TRIP.pack(left, steady, hops + 1, *way), (addresses[way[hops + 1]], args.port + PROBE))
+                link.sendto(
+                    TRIP.pack(left, steady, hops + 1, *way), (addresses[way[hops + 1]], args.port + PROBE)
+                )
 
         due = time.monotonic()
         while True:
@@ -249,7 +254,8 @@ def sleep_until(at: float) -> None:
 
 
 def report(args: argparse.Namespace) -> None:
-    machines = sorted((json.load(lzma.open(path)) for path in args.files), key=lambda it: it["machine"])
+    machines = [json.loads(lzma.decompress(path.read_bytes())) for path in args.files]
+    machines.sort(key=lambda it: it["machine"])
     logs: Counter[str] = Counter()
     for machine in machines:
         logs.update({kind: count for kind, (count, *_) in machine["logs"].items()})
@@ -276,7 +282,9 @@ def report_start(machines: list[Json]) -> None:
     table(["s after the last launch", "half", "90%", "last"], [["a machine's nodes are ready", *ready]])
     if etcd := machines[0]["etcd"]:
         phases = [("start and set-up", "launched", "origin"), ("timed part", "origin", "ended")]
-        rows = ([name, *(round(etcd[to][it] - etcd[at][it]) for it in ETCD_COUNTERS)] for name, at, to in phases)
+        rows = (
+            [name, *(round(etcd[to][it] - etcd[at][it]) for it in ETCD_COUNTERS)] for name, at, to in phases
+        )
         table(["etcd sent", *ETCD_COUNTERS], rows)
 
 
@@ -286,10 +294,15 @@ def report_trips(machines: list[Json], merged: Json) -> None:
     def between(first: str, skip: float, seconds: float) -> Iterator[tuple[float, set[int]]]:
         for it in machines:
             start = it[first] + skip
-            yield from ((ms, {it["machine"], *way}) for t, ms, *way in it["trips"] if 0 <= t - start < seconds)
+            yield from (
+                (ms, {it["machine"], *way}) for t, ms, *way in it["trips"] if 0 <= t - start < seconds
+            )
 
     idle_s = min(it["launched"] - it["began"] for it in machines) - 2 * SKEW_S
-    phases = {"idle": list(between("began", SKEW_S, idle_s)), "timed": list(between("origin", 0, merged["seconds"]))}
+    phases = {
+        "idle": list(between("began", SKEW_S, idle_s)),
+        "timed": list(between("origin", 0, merged["seconds"])),
+    }
     rows = ([name, len(trips), *waits([ms for ms, _ in trips])] for name, trips in phases.items())
     table(["two bare round trips", "count", "median, ms", "p99", "slowest 1%"], rows)
 
@@ -322,7 +335,11 @@ def report_windows(turns: list[Json]) -> None:
 def waits(values: list[float]) -> list[float]:
     """The median, the 99th percentile, and the mean of the slowest 1%."""
     values = sorted(values) or [0.0]
-    return [values[len(values) // 2], values[len(values) * 99 // 100], fmean(values[len(values) * 99 // 100 :])]
+    return [
+        values[len(values) // 2],
+        values[len(values) * 99 // 100],
+        fmean(values[len(values) * 99 // 100 :]),
+    ]
 
 
 def spread(values: list[float]) -> list[float]:
@@ -350,16 +367,20 @@ def main() -> None:
     it.add_argument("--dir", help="where the nodes' drives are made (default: the temporary directory)")
     it.add_argument("--listen", default="0.0.0.0", metavar="IP", help="nothing there is authenticated")
     it.add_argument("--port", type=int, default=7000, help="the first of two, and two more for each host")
-    it.add_argument("--idle", type=float, default=5, help="seconds of bare round trips before the nodes start")
+    it.add_argument(
+        "--idle", type=float, default=5, help="seconds of bare round trips before the nodes start"
+    )
     it.add_argument("--seconds", type=float, default=float("inf"), help="cuts the trace short")
     it.add_argument(
         "--fault", nargs=3, metavar=("{kill,stop}", "T", "N"), help="ends the nodes of every Nth machine at T"
     )
     it.add_argument("--node-arg", action="append", default=[], metavar="FLAG", help="one more for each node")
-    it.add_argument("--share-arg", action="append", default=[], metavar="FLAG", help="one more for bench-share")
+    it.add_argument(
+        "--share-arg", action="append", default=[], metavar="FLAG", help="one more for bench-share"
+    )
     it = commands.add_parser("report", help="on all machines' files")
     it.set_defaults(run=report)
-    it.add_argument("files", nargs="+")
+    it.add_argument("files", type=Path, nargs="+")
     it.add_argument("--turns-file", help="as for bench-merge")
     args = parser.parse_args()
     if getattr(args, "fault", None) and args.fault[0] not in SIGNALS:

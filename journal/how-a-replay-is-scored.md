@@ -12,7 +12,7 @@ A benchmark that leaves a choice will be read in its own favour. So each figure 
 | `shed_turns` | Turns that went on without a call that was [shed](../docs/overload.md), or with only the local part of their prefix. They store nothing, so the next turn misses their blocks |
 | `wrong_blocks`, `miss_ratio`, `hit_ratio` | Wrong answers; missed over expected blocks; found over all asked |
 | `floor_ms` | On capped links, `tail_ms` if a turn waited only for the wire time of blocks that its host never held |
-| `bystander_max_ms`, `bystander_missed_blocks` | For turns whose host, and every host that their session has been on, met no fault |
+| `bystander_tail_ms`, `bystander_max_ms`, `bystander_missed_blocks` | For turns whose host, and every host that their session has been on, met no fault |
 | `created_per_s`, `freed_per_s`, `live_blocks` | Churn achieved |
 | `overhead_bytes_per_block`, `cpu_cores`, `sent_bytes` | All nodes' memory outside the arenas over live blocks; their CPU; their traffic |
 | `node_us_per_turn`, `messages_per_turn` | All nodes' processor time and control messages in the timed part, over the turns |

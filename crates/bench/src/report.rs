@@ -134,6 +134,8 @@ pub struct Waits {
     pub floor_ms: Option<f64>,
     /// The longest wait of a turn whose session had been on no host that had met a fault.
     pub bystander_max_ms: Option<f64>,
+    /// The mean wait of the slowest 1% of such turns.
+    pub bystander_tail_ms: Option<f64>,
     /// The blocks that such turns missed.
     pub bystander_missed_blocks: u64,
     /// The busiest host's turns over the mean, in the second half.
@@ -251,6 +253,7 @@ impl Waits {
             miss_ratio: ratio(missed_blocks, sum(|turn| turn.expected)).unwrap_or(0.0),
             hit_ratio: ratio(sum(|turn| turn.found), sum(|turn| turn.asked)),
             floor_ms: header.host_bytes_per_s().and_then(floor),
+            bystander_tail_ms: Sample::new(bystander_waits.clone()).tail(),
             bystander_max_ms: bystander_waits.reduce(f64::max).map(to_microsecond),
             bystander_missed_blocks: sum(|turn| if turn.bystander { turn.missed } else { 0 }),
             turn_skew: skew(&late_turns),

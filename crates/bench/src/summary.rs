@@ -32,7 +32,8 @@ impl Report {
         let [p50, p99, p999, max] = [waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.max_ms].map(Figure);
         row(f, "waits", format_args!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms"))?;
         let (max, missed) = (Figure(waits.bystander_max_ms), waits.bystander_missed_blocks);
-        row(f, "bystanders", format_args!("max {max} ms, {missed} blocks missed"))
+        let tail = Figure(waits.bystander_tail_ms);
+        row(f, "bystanders", format_args!("slowest 1% {tail}, max {max} ms, {missed} blocks missed"))
     }
 
     fn answers_rows(&self, f: &mut Formatter<'_>) -> fmt::Result {

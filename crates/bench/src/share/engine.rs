@@ -68,6 +68,15 @@ impl Engine {
                 if matches!((&step.action, &error), (Action::Move { .. }, Error::Miss(_))) {
                     return Err(error);
                 }
+                // Set-up cannot do without a call that was shed, and tries again.
+                if let (Action::Turn(turn), true) = (&step.action, error.is_shed() && timing.t.is_some()) {
+                    watch.record.shed = true;
+                    if !written {
+                        watch.record.missed = turn.kept;
+                    }
+                    watch.lap(|phases| if written { &mut phases.append_ms } else { &mut phases.open_ms });
+                    break;
+                }
                 retries.after(error).await?;
                 watch.lap(|phases| &mut phases.retry_ms);
             }
@@ -76,7 +85,8 @@ impl Engine {
         let late = || Err(Error::Unavailable("its time is up".into()));
         let outcome = self.before(step.mark.until, work).await.unwrap_or_else(late);
 
-        let (timed, failed, fell_back) = (timing.t.is_some(), outcome.is_err(), watch.record.fell_back);
+        let (timed, failed) = (timing.t.is_some(), outcome.is_err());
+        let is_listed = !watch.record.fell_back && !watch.record.shed;
         match &step.action {
             Action::Turn(turn) => {
                 watch.record = self.record(turn, watch.record);
@@ -105,7 +115,7 @@ impl Engine {
             }
             Action::Publish(_) | Action::Load(_) | Action::Unload(_) => {}
         }
-        outcome.map(|()| !fell_back)
+        outcome.map(|()| is_listed)
     }
 
     /// Records a turn or a request, which made and dropped so many blocks.
@@ -227,7 +237,7 @@ impl Engine {
         (watch.record.found, watch.record.missed) = (found, turn.kept - found);
 
         *written = true;
-        self.store_from(found, turn, &begun).await?;
+        watch.record.unsaved = self.store_from(found, turn, &begun).await?;
         watch.record.fell_back = begun.fell_back();
         watch.lap(|phases| &mut phases.append_ms);
         if timing.t.is_none() {
@@ -279,18 +289,25 @@ impl Engine {
         cache.turn(&name).await
     }
 
-    async fn store_from(&self, mut at: u32, turn: &PlannedTurn, begun: &Turn) -> Result<()> {
+    /// A turn that has fallen back goes on even if it cannot store its blocks. Gives how many those are.
+    async fn store_from(&self, mut at: u32, turn: &PlannedTurn, begun: &Turn) -> Result<u32> {
         while at < turn.kept + turn.appended || at < begun.listed() {
             let blocks =
                 expected(turn, at).take(MAX_CALL_BLOCKS).map(|it| self.contents.block(it.key, it.bytes));
-            let stored = begun.append(at, &Vec::from_iter(blocks)).await?.len() as u32;
+            let stored = match begun.append(at, &Vec::from_iter(blocks)).await {
+                Err(error) if begun.fell_back() => {
+                    self.recorder.error(&error);
+                    0
+                }
+                versions => versions?.len() as u32,
+            };
             add(&self.recorder.counts.stored_blocks, stored);
             if stored == 0 {
                 break;
             }
             at += stored;
         }
-        Ok(())
+        Ok((turn.kept + turn.appended).saturating_sub(at))
     }
 
     fn version(&self, block: Expected) -> Version {
