@@ -211,7 +211,7 @@ def limits(header: Json) -> list[str]:
 
 
 def probe(args: argparse.Namespace, addresses: list[str], path: Path) -> None:
-    """Sends datagrams the way of a commit: to one machine, on to another, and back. Notes those that return."""
+    """Sends datagrams the way of a commit: to one machine, on to another, and back."""
     with socket.socket(type=socket.SOCK_DGRAM) as link, open(path, "w", buffering=1) as file:
         link.bind((args.listen, args.port + PROBE))
 

@@ -227,8 +227,10 @@ impl Passes {
 
 impl Due {
     /// Whether the chunks to check would be erased in time even if they were written again now, after a free.
-    pub fn are_checks_recent(&self, now: Time) -> bool {
-        now.since(self.used_since) <= RECENT
+    ///
+    /// What the `last_repair` has brought here may be among them, and was not in use.
+    pub fn are_checks_recent(&self, now: Time, last_repair: Time) -> bool {
+        now.since(self.used_since) <= RECENT && last_repair <= self.used_since
     }
 }
 

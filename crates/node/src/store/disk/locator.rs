@@ -67,8 +67,8 @@ pub(super) enum Scope<'a> {
     Spot,
     /// The answer is a hint, and the holders keep what they have for this claim.
     Claiming(Claim),
-    /// For the reconciler. Those that are `away` are not asked, and those that know another `epoch` count as unheard.
-    Survey { epoch: u64, away: &'a [NodeId] },
+    /// For the reconciler. Those that are `away` are not asked, and those that know another `epoch`, if one is given, count as unheard.
+    Survey { epoch: Option<u64>, away: &'a [NodeId] },
 }
 
 /// What has been found of some chunks.
@@ -394,7 +394,7 @@ impl Locator {
                 return search;
             }
             match timeout_at(next_tick, news.recv()).await {
-                Ok(Some((from, Ok((known, _))))) if matches!(scope, Scope::Survey { epoch, .. } if epoch != known) => {
+                Ok(Some((from, Ok((known, _))))) if matches!(scope, Scope::Survey { epoch: Some(epoch), .. } if epoch != known) => {
                     search.gone(from)
                 }
                 Ok(Some((from, Ok((_, holdings))))) => search.answered(from, holdings),

@@ -178,6 +178,10 @@ impl Inventory {
     pub fn add(&mut self, now: Time, stored: &Stored, claim: Claim) {
         self.insert(stored, self.age_with(now, stored.id.chunk, claim));
         self.claim(now, &[stored.id.chunk], claim);
+        // After a repair, the holder before this one stops watching the chunk, which the next may still lack.
+        if claim.idle.is_some_and(|it| it != Claim::NO_USE) {
+            self.touched.insert(stored.id.chunk, claim.record);
+        }
     }
 
     /// Keeps what is here of `chunks` for `claim`.
@@ -475,7 +479,7 @@ impl Inventory {
         std::mem::take(&mut self.revived)
     }
 
-    /// The chunks that have been written, claimed or read, each with a record if one was named. It gives each once.
+    /// The chunks that have been written, repaired, claimed or read, each with a record if one was named. It gives each once.
     pub fn take_touched(&mut self) -> BTreeMap<ChunkId, RecordKey> {
         std::mem::take(&mut self.touched)
     }

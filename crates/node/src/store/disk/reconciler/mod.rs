@@ -257,7 +257,8 @@ impl Reconciler {
             let mut doubtful = self.check(kept.collect(), pass).await;
             doubtful.sort_by_key(|it| it.stored.position);
             seen.extend(doubtful.iter().map(|it| (it.stored.stripe, it.stored.id.chunk, true)));
-            self.visit(doubtful, due.are_checks_recent(self.groups.clock.now()), pass).await;
+            let are_recent = due.are_checks_recent(self.groups.clock.now(), self.holder.last_repair());
+            self.visit(doubtful, are_recent, pass).await;
             yield_now().await;
         }
         let retries = due.retries.iter().map(|it| (Witness::of(it.chunk, it.record), Some(it)));
@@ -354,16 +355,15 @@ impl Reconciler {
             by_lot(&nodes, chunk).find(|node| places.iter().any(|it| it.0 == *node)) == Some(self.groups.me)
         };
         let is_open = |(_, it): &mut (_, Kept)| {
-            it.own != [places[own].1]
-                || it.is_retry
-                || !it.is_from_check && (is_leaving || is_first(it.stored.id.chunk))
+            it.own != [places[own].1] || !it.is_from_check && (is_leaving || is_first(it.stored.id.chunk))
         };
         let mut open = Vec::from_iter(chunks.extract_if(.., is_open));
         // A check comes later than the next reports do, so the tallies count its chunks.
         if pass.outlines.get(&stripe).is_some_and(|it| it.are_even(self.groups.me, next.0)) {
             chunks.retain(|(_, it)| !it.is_from_check);
         }
-        let found = self.ask(&group, &chunks, |node| node == next.0).await.locations;
+        // Nothing is erased on this answer, so it may come from before the group's latest change.
+        let found = self.ask(&group, None, &chunks, |node| node == next.0).await.locations;
         open.extend(chunks.into_iter().zip(found).filter(|(_, at)| !at.0.contains(&next)).map(|it| it.0));
         open
     }
@@ -475,7 +475,7 @@ impl Reconciler {
         let group = self.groups.in_force(stripe).filter(|it| it.names(me.key) && self.goes_on(pass))?;
         let (layout, nodes) =
             (layout_of(&group)?, Vec::from_iter(group.nodes().map(|it| self.groups.life(it))));
-        let Found { locations, unheard, .. } = self.ask(&group, chunks, |_| true).await;
+        let Found { locations, unheard, .. } = self.ask(&group, Some(group.epoch), chunks, |_| true).await;
         let (is_heard, is_complete) =
             (!unheard.contains(&me), !unheard.iter().any(|it| pass.expects(stripe, *it)));
         let leaving = nodes.iter().filter(|it| self.groups.topology().member(it.key).is_some_and(is_leaving));
@@ -489,6 +489,7 @@ impl Reconciler {
     async fn ask(
         &self,
         group: &DriveGroup,
+        epoch: Option<u64>,
         chunks: &[(usize, Kept)],
         wanted: impl Fn(NodeId) -> bool,
     ) -> Found {
@@ -505,7 +506,7 @@ impl Reconciler {
             group.nodes().map(|it| self.groups.life(it)).filter(|it| !wanted(*it) || !answers(*it)),
         );
         let chunks = Vec::from_iter(chunks.iter().map(|(_, kept)| kept.listed()));
-        self.locator.find(&chunks, Goal::Census, Scope::Survey { epoch: group.epoch, away: &away }).await
+        self.locator.find(&chunks, Goal::Census, Scope::Survey { epoch, away: &away }).await
     }
 }
 
