@@ -140,6 +140,8 @@ class Machine:
             "data-dir": self.folder / str(host),
             "etcd-endpoints": args.etcd,
             "etcd-prefix": f"/{args.name}",
+            # Or the replayer is not given the node's records of calls.
+            "admin-own-user": "true",
         }
         own = (f"--{name}={value}" for name, value in settings.items())
         return self.start(f"{host}.log", "node", "--insecure", *own, *flags, *args.node_arg)
