@@ -42,7 +42,7 @@ Decisions: [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads
 
 ## The network
 
-Decisions: [links and rates](links-and-rates.md), [several cards](rails.md), [packing bf16](packing.md), [fp8, and cheaper packing](packing-fp8.md), [staging copies](staging-copies.md), [RDMA](rdma.md), [dead links](dead-links.md), [slow machines](slow-machines.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md).
+Decisions: [links and rates](links-and-rates.md), [several cards](rails.md), [packing bf16](packing.md), [fp8, and cheaper packing](packing-fp8.md), [staging copies](staging-copies.md), [RDMA](rdma.md), [dead links](dead-links.md), [slow machines](slow-machines.md), [seats by commit times](seats-by-commit-times.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md).
 
 **What its bugs taught.** A message on which data is deleted [must stay inside TLS](bugs/receipt-is-forged-on-the-wire.md). Firewalls [forget](bugs/forgotten-busy-stream-stalls-a-read.md) and [reset](bugs/rejected-link-gets-no-relay.md) the connections of living hosts.
 

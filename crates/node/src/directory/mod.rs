@@ -23,6 +23,7 @@ use tensorkeel_catalog::{Catalog, Update};
 use tensorkeel_core::{Error, NodeId, Result, ShardConfig, ShardId, Slot, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Message, Settings};
+use tensorkeel_protocol::policy::CommitTimes;
 use tensorkeel_protocol::shedding::RoundTrips;
 use tensorkeel_protocol::state::{Command, MAX_ENTRIES, Notice, Reply, RequestId, Verdict};
 use tensorkeel_transport::{Channel, Down, Links};
@@ -63,6 +64,8 @@ pub(crate) struct Directory {
     /// Somebody here needs to know of them.
     pub(crate) is_silence_wanted: Cell<bool>,
     round_trips: Cell<RoundTrips>,
+    /// For the next report to the coordinator.
+    pub(crate) commit_times: RefCell<CommitTimes>,
     cutoffs: Cutoffs,
     silence: Silence,
     health: Health,
@@ -106,6 +109,7 @@ impl Directory {
             silent: RefCell::default(),
             is_silence_wanted: Cell::new(false),
             round_trips: Cell::default(),
+            commit_times: RefCell::default(),
             cutoffs: Cutoffs::default(),
             silence: Silence::default(),
             outages: Outages::default(),
@@ -169,8 +173,11 @@ impl Directory {
 
     /// What was asked of the shard of `slot` at `asked` has been answered, or is overdue.
     fn note_wait_for(&self, slot: Slot, asked: Instant) {
-        let owner = self.machine().topology().shard_at(slot).map(|it| it.owner);
-        owner.into_iter().for_each(|owner| self.note_exchange(owner, asked.elapsed(), 0));
+        let Some(owner) = self.machine().topology().shard_at(slot).map(|it| it.owner) else { return };
+        self.note_exchange(owner, asked.elapsed(), 0);
+        if owner != self.links.id() && self.machine().topology().is_large() {
+            self.commit_times.borrow_mut().note(owner, asked.elapsed());
+        }
     }
 
     /// A position that the shard of `slot` is known to have passed.

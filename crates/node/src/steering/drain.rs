@@ -306,7 +306,7 @@ impl Drain {
         for config in self.directory.machine().topology().shards() {
             *owned.entry(config.owner).or_default() += slots(config);
         }
-        let seated = self.directory.machine().topology().wanted_owners(|_| true);
+        let seated = self.directory.machine().topology().wanted_owners(|_| true, |_| true);
         let handovers = self.owned().into_iter().map(|config| {
             let mut targets = self.survey.targets();
             targets.retain(|target| !self.is_transient(*target));

@@ -20,10 +20,14 @@ struct Rack {
 }
 
 impl Topology {
-    /// The members that should own shards: those that do and stay, with the free seats given to others that are `fit`.
+    /// The members that should own shards: those that do and may `keep` them, with the free seats given to others that are `fit`.
     ///
     /// Seats are given in the racks that have the fewest. They are taken where there are the most, from those with the least range.
-    pub fn wanted_owners(&self, is_fit: impl Fn(&Member) -> bool) -> BTreeSet<NodeKey> {
+    pub fn wanted_owners(
+        &self,
+        keeps: impl Fn(&Member) -> bool,
+        is_fit: impl Fn(&Member) -> bool,
+    ) -> BTreeSet<NodeKey> {
         let staying = || self.members().filter(|member| member.may_keep_shards() && !member.degraded);
         if !self.is_large() {
             return staying().map(|member| member.id.key).collect();
@@ -36,7 +40,7 @@ impl Topology {
         for member in staying() {
             let rack = racks.entry(member.rack.as_ref()).or_default();
             if ranges.contains_key(&member.id.key) {
-                rack.seated.push(member.id.key);
+                rack.seated.extend(keeps(member).then_some(member.id.key));
             } else if !member.stopping && !member.silent && is_fit(member) {
                 rack.waiting.push(member.id.key);
             }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::policy::{SessionLoad, ShardLoad};
 use tensorkeel_core::{SessionId, ShardId, Slot, Token};
 
+use super::CommitTimes;
 use crate::Time;
 use crate::directory::OwnedShard;
 
@@ -53,6 +54,8 @@ pub struct Report {
     pub(super) sessions: Vec<SessionLoad>,
     /// Moves to this node that were undone since the last report.
     pub(super) undone_moves: u32,
+    /// Since the last report.
+    pub commit_times: CommitTimes,
     /// The node is idle and its shards are as before, so this report can wait and the next may take long.
     pub resting: bool,
 }

@@ -8,6 +8,7 @@ mod meter;
 mod observer;
 mod sessions;
 mod shards;
+mod slowness;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ pub use meter::{Meter, Report, Whereabouts};
 pub use observer::{Observer, RESTING_INTERVAL};
 pub use sessions::SpreadSessions;
 pub use shards::SpreadShards;
+pub use slowness::CommitTimes;
 use tensorkeel_core::policy::{Load, Proposal};
 
 /// The policies that a coordinator runs unless they are turned off.

@@ -8,6 +8,7 @@ use tensorkeel_core::{NodeId, SessionId, ShardId};
 
 use super::Report;
 use super::meter::fade;
+use super::slowness::Slowness;
 use crate::Time;
 use crate::directory::Topology;
 
@@ -24,6 +25,7 @@ pub struct Observer {
     reports: BTreeMap<NodeId, (Time, Report)>,
     /// The last measurement of each shard, which outlasts a change of its owner.
     shards: BTreeMap<ShardId, ShardLoad>,
+    slowness: Slowness,
     recent_moves: f64,
     undone_moves: f64,
     faded: Time,
@@ -31,7 +33,8 @@ pub struct Observer {
 
 impl Observer {
     /// A report has arrived.
-    pub fn hear(&mut self, now: Time, from: NodeId, report: Report) {
+    pub fn hear(&mut self, now: Time, from: NodeId, mut report: Report) {
+        self.slowness.hear(from, std::mem::take(&mut report.commit_times));
         let measured = report.shards.iter().filter(|shard| shard.requests_per_s.is_some());
         self.shards.extend(measured.map(|shard| (shard.shard, *shard)));
         self.undone_moves += f64::from(report.undone_moves);
@@ -67,7 +70,7 @@ impl Observer {
             now < *expires && (report.shards.is_empty() || report.shards.iter().any(is_kept))
         });
 
-        let seated = topology.wanted_owners(|member| self.reports.contains_key(&member.id));
+        let seated = self.slowness.wanted_owners(now, topology, |node| self.reports.contains_key(&node));
         let members = topology.members().filter(|member| !member.draining);
         let mut nodes: BTreeMap<_, _> = members
             .filter_map(|member| {

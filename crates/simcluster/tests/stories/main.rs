@@ -48,6 +48,7 @@ mod seats;
 mod shares;
 mod simulator;
 mod slow_drives;
+mod slow_owners;
 mod slow_sources;
 mod states;
 mod stops;

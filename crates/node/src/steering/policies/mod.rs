@@ -108,9 +108,10 @@ impl Policies {
             self.coordinator.set_acting(coordinator == self.me);
             let is_known =
                 self.informed.get().is_some_and(|(node, until)| node == coordinator && now < until);
-            if report.resting && is_known {
+            if report.resting && is_known && !self.gauges.directory.commit_times.borrow().is_telling() {
                 continue;
             }
+            report.commit_times = self.gauges.directory.commit_times.take();
             report.available_bytes = self.gauges.available_bytes();
             let until = if report.resting { now + RESTING_INTERVAL } else { now };
             let answer =
