@@ -20,6 +20,8 @@ IS_CONTROL = "--control" in sys.argv
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 NAMESPACE = "model@1/bf16/tp0"
 KIB, MIB = 1 << 10, 1 << 20
+# The scripts are their nodes' operators.
+os.environ["TENSORKEEL_ADMIN_OWN_USER"] = "true"
 
 
 class NoScene(Exception):
