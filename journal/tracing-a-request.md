@@ -14,6 +14,9 @@
 
 The replayer's turns carry ids too, so the benchmarks pay what engines pay.
 
+**The cost** was measured with 3,000 small turns a run, alternately with and without ids, on three nodes of a test build and a busy machine.
+The engine's node took 759, 773 and 689 µs of processor time a turn with ids, and 710, 726 and 757 without, so any difference is within the noise. It sent 5.2 to 5.3 messages a turn with ids, and 5.1 to 5.3 without. Its heap grew from 1.6 MB to 3.8 in the first run with ids, and to 3.9 by the third.
+
 **Wrong guesses.**
 
 - `explain session` was to say why a request's session was empty. But a turn makes the session again, and then only its new holders are asked. Now all nodes are.
