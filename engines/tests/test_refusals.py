@@ -5,7 +5,6 @@ import json
 import pytest
 from harness.models import MLA, WINDOWED
 from harness.process import running, until
-from harness.sglang_server import Sglang
 from harness.vllm_server import Vllm, connector
 from sglang.srt.mem_cache.hicache_storage import PoolName
 from support import cluster_of, prompt
@@ -43,16 +42,12 @@ def test_vllm_with_a_model_that_we_cannot_serve_ends_with_our_reason():
     assert "tensorkeel cannot share this model's cache: it has no layer with full attention" in log
 
 
-def test_sglang_with_a_pool_that_we_do_not_store_is_told_our_reason():
+@pytest.mark.parametrize(
+    ("pool", "reason"), [(PoolName.DRAFT, "its draft has the pool"), (PoolName.INDEXER, "interface_v1")]
+)
+def test_sglang_with_a_pool_that_we_do_not_store_is_told_our_reason(pool, reason):
     storage = TensorkeelStorage.__new__(TensorkeelStorage)
+    storage._options = {}
 
-    with pytest.raises(
-        ValueError, match="tensorkeel cannot share this model's cache: it needs the pool 'indexer'"
-    ):
-        storage.register_mem_host_pool_v2(None, PoolName.INDEXER)
-
-
-def test_sglang_with_a_model_that_we_cannot_serve_ends_with_our_reason(tmp_path):
-    log = last_words(Sglang(WINDOWED, tmp_path / "no node", module="sglang_without_windows"))
-
-    assert "tensorkeel cannot share this model's cache: it needs the pool 'swa'" in log
+    with pytest.raises(ValueError, match=reason):
+        storage.register_mem_host_pool_v2(None, pool)

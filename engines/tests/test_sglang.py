@@ -20,8 +20,8 @@ def site(request):
             for model, host in places
         ]
         with running(*engines) as (first, second, retrained):
-            # Keys and values of four layers lie apart in the host pool.
-            parts = 8 if request.param else 1
+            # A page's eight stretches in the host pool make two blocks.
+            parts = 2 if request.param else 1
             cache = cluster.connect(2).cache(first.namespace)
             yield SimpleNamespace(
                 cluster=cluster, cache=cache, parts=parts, first=first, second=second, retrained=retrained
@@ -50,7 +50,7 @@ def test_a_second_engine_gives_the_same_tokens_from_the_cache(site):
     assert site.second.generate(tokens) == (cold, 640)
 
 
-def test_a_conversation_is_put_as_one_chain_and_asked_for_from_its_first_key(site):
+def test_a_conversation_is_put_as_one_chain_and_counted_from_its_first_key_but_loaded_without_it(site):
     tokens = prompt("chain", 1290)
     # Each turn is a node of SGLang's tree, on both engines.
     for length in (330, 650):
@@ -66,9 +66,40 @@ def test_a_conversation_is_put_as_one_chain_and_asked_for_from_its_first_key(sit
     if site.parts > 1:
         until(lambda: any(put.keys[-1] == keys[-1] for put in calls(site.first, "put")))
         assert chain(calls(site.first, "put"), keys[0]) == keys
-        for method in ("prefix_len", "resolve"):
-            asked = [call.keys for call in calls(site.second, method) if keys[-1] in call.keys]
-            assert {one[0] for one in asked} == {keys[0]}
+        counted, loaded = (
+            [call.keys[0] for call in calls(site.second, method) if keys[-1] in call.keys]
+            for method in ("prefix_len", "resolve")
+        )
+        assert (set(counted), loaded[0]) == ({keys[0]}, keys[20 * site.parts])
+
+
+def test_a_session_has_its_turns_and_moves_with_them_and_is_freed(site):
+    tokens = prompt("session", 1290)
+    for length, engine, home, cached in [(650, site.first, "host-0", 0), (1290, site.second, "host-1", 640)]:
+        cold, hit = engine.generate(tokens[:length], session_id="agent")
+        keys = stored_keys(site, tokens[:length])
+        assert (hit, site.cache.home("agent")) == (cached, home)
+        assert [block.key for block in site.cache.read("agent")] == keys
+
+    assert site.first.generate(tokens, session_id="agent") == (cold, 1280)
+    site.cache.free("agent")
+    until(lambda: site.cache.prefix_len(keys) == 0)
+
+    site.first.open("/flush_cache?timeout=60", {}).close()
+    site.first.generate(tokens[:650])
+    stored_keys(site, tokens[:650])
+    assert "agent" not in [it["name"] for it in site.cache.sessions()]
+
+
+def test_a_sub_agent_under_its_parents_id_costs_neither_a_hit(site):
+    prompts = [prompt("parent"), prompt("sub-agent"), prompt("parent")[:400] + prompt("sibling", 250)]
+    cold = [site.first.generate(tokens, session_id="family")[0] for tokens in prompts]
+    for tokens in prompts:
+        stored_keys(site, tokens)
+
+    assert [site.second.generate(tokens, session_id="family") for tokens in prompts] == [
+        (it, 640) for it in cold
+    ]
 
 
 def test_pages_are_found_behind_earlier_ones_that_the_layer_has_lost(site):

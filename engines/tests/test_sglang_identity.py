@@ -80,7 +80,7 @@ def store(site, name):
     """The untouched engine computes a prompt. Gives that and its answer, once its pages are in the layer."""
     tokens, cache = prompt(name), site.cluster.connect(0).cache(site.untouched.namespace)
     answer, _ = site.untouched.generate(tokens, tokens=4)
-    stored_keys(SimpleNamespace(cache=cache, parts=8), tokens)
+    stored_keys(SimpleNamespace(cache=cache, parts=2), tokens)
     return tokens, answer
 
 
@@ -262,7 +262,7 @@ def test_a_name_for_the_weights_does_not_stand_for_the_configuration(tmp_path):
 
 def test_an_ordinary_engine_keeps_the_namespace_of_its_stored_cache():
     """It changes only with the version of SGLang or transformers."""
-    assert namespace("one") == "sglang/one/float32/b32/r0.0.0/45ac33481e31f916047acd9ecfe4f53d"
+    assert namespace("one") == "sglang/one/float32/b32/r0.0.0/1546ee8c2ed2dc36f6f99353d6fdf979"
 
 
 def test_a_middle_stage_is_known_by_its_layers(monkeypatch):

@@ -28,7 +28,7 @@ def test_new_files_under_an_old_name_meet_no_stale_block(tmp_path):
         train(tmp_path, seed=1)
         with running(*(Sglang(TINY, cluster.socket(host), flags=flags) for host in (0, 1))) as (first, same):
             old, _ = first.generate(tokens, lora_path="tuned")
-            until(lambda: cluster.connect(0).status()["blocks"] >= 20 * 8)
+            until(lambda: cluster.connect(0).status()["blocks"] >= 20 * 2)
             assert same.generate(tokens, lora_path="tuned") == (old, 640)
 
             train(tmp_path, seed=2)

@@ -33,8 +33,8 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
                 engine.open("/flush_cache?timeout=60", {}).close()
                 return engine.generate(tokens)
 
-            # A page has keys and values for each of four layers.
-            until(lambda: len(stored()) == 20 * 8)
+            # A page is two blocks.
+            until(lambda: len(stored()) == 20 * 2)
             assert take_turn() == (cold, 640)
 
             # The control: the last rank's parts are really used.
@@ -48,12 +48,12 @@ def test_two_ranks_store_each_page_once_and_load_their_own_parts():
 
             before, own = len(stored()), client.cache(engine.namespace, tenant="acme")
             engine.generate(tokens, cache_salt="tenant:acme")
-            until(lambda: own.prefix_len(stored()[before:]) == 20 * 8)
+            until(lambda: own.prefix_len(stored()[before:]) == 20 * 2)
             engine.open("/flush_cache?timeout=60", {}).close()
             assert engine.generate(tokens, cache_salt="tenant:acme") == (cold, 640)
 
             # Rot in one rank's part ends the prefix of both.
-            block = bytes(own.resolve(stored()[before:])[10 * 8].data)
+            block = bytes(own.resolve(stored()[before:])[10 * 2].data)
             rot(cluster, 0, block[len(block) // 2 :])
             engine.open("/flush_cache?timeout=60", {}).close()
             generated, cached = engine.generate(tokens, cache_salt="tenant:acme")

@@ -17,7 +17,7 @@ def test_under_write_back_a_tenants_pages_are_stored_at_once_and_not_when_they_a
     flags += ["--max-total-tokens", 2048, "--hicache-ratio", 1.2]
     with cluster_of(1) as cluster, running(Sglang(TINY, cluster.socket(0), flags=flags)) as (engine,):
         own, plain = (cluster.connect(0).cache(engine.namespace, tenant=it) for it in ("acme", None))
-        site, secret = SimpleNamespace(cache=plain, parts=8), prompt("secret")
+        site, secret = SimpleNamespace(cache=plain, parts=2), prompt("secret")
         engine.generate(secret, 1, cache_salt="tenant:acme")
         keys = stored_keys(site, secret, "tenant:acme", own)
         own.drop(timeout=60)
@@ -34,7 +34,7 @@ def test_in_buffer_mode_a_tenants_pages_are_its_own_and_others_are_still_stored(
     flags = ["--hicache-host-memory-mode", "buffer_only"]
     with cluster_of(1) as cluster, running(Sglang(TINY, cluster.socket(0), flags=flags)) as (engine,):
         own, plain = (cluster.connect(0).cache(engine.namespace, tenant=it) for it in ("acme", None))
-        site, secret, later = SimpleNamespace(cache=plain, parts=8), prompt("secret"), prompt("later")
+        site, secret, later = SimpleNamespace(cache=plain, parts=2), prompt("secret"), prompt("later")
 
         cold, _ = engine.generate(secret, cache_salt="tenant:acme")
         engine.generate(later, 1)

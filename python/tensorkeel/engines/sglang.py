@@ -1,19 +1,18 @@
 """SGLang: a HiCache storage backend, loaded as the ``dynamic`` one. SGLang calls it from threads of its own.
 
-With ``"interface_v1": 1`` each stretch of a page in SGLang's host pool is a block, so that bytes go between
-the pool and the node's memory in one copy. Otherwise a block is the flat page that SGLang hands over.
+With ``"interface_v1": 1`` bytes go between SGLang's host pool and the node's memory directly, and a page is
+usually two blocks. Otherwise a block is the flat page that SGLang hands over. The pages of *companions*, such
+as an indexer's pool, follow those blocks in the same chain. Windows and states are put by themselves.
 
 With ``"hicache_storage_pass_prefix_keys": true`` SGLang names the pages before those of a call, so that
 the node can keep a conversation together and find it from its start.
 """
 
-import ctypes
 import logging
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from importlib.metadata import version
-from itertools import islice
 from typing import Any, TypeVar
 
 import torch
@@ -32,8 +31,9 @@ import tensorkeel as tk
 from tensorkeel.engines import (
     identity,
     ranks,
+    sglang_operations,
+    sglang_pages,
     sglang_plugin,
-    sglang_requests,
     sglang_tenants,
     sglang_updates,
     sglang_variations,
@@ -41,6 +41,8 @@ from tensorkeel.engines import (
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.provenance import FIRST
+from tensorkeel.engines.sglang_operations import Operation
+from tensorkeel.engines.sglang_pages import FlatPage, Place, Stretches
 
 T = TypeVar("T")
 
@@ -49,8 +51,8 @@ logger = logging.getLogger("tensorkeel")
 # Where a page's bytes are, or are to go: one or more flat tensors of uint8.
 Page = Sequence[torch.Tensor]
 
-# Besides the KV pool. A request needs only their last pages.
-_CHECKPOINT_POOLS = (PoolName.SWA, PoolName.MAMBA)
+# The most that the node takes.
+_MAX_CALL_KEYS = 1 << 18
 # The others take their weights from somewhere else than the model's folder, or may.
 _FORMATS_FROM_THE_FOLDER = frozenset(
     {"auto", "mistral", "pt", "npcache", "safetensors", "fastsafetensors", "instanttensor", "gguf", "layered"}
@@ -72,6 +74,7 @@ class TensorkeelStorage(HiCacheStorage):
         self._moving = threading.Lock()
         self._suffixes: dict[str, list[str]] = {}
         """For each further pool, how the keys of a page's blocks end."""
+        self._like_pages: dict[str, torch.Tensor] = {}
 
     def register_mem_pool_host(self, pool: Any) -> None:
         super().register_mem_pool_host(pool)
@@ -80,8 +83,10 @@ class TensorkeelStorage(HiCacheStorage):
         # With `interface_v1`, bytes go between SGLang's pool and the node in one copy. It is SGLang's own
         # switch, and so off unless given. Set it, with a `page_first` layout (docs/sglang.md). No gain was
         # measured, and no journal entry covers it.
-        zero_copy = bool(self._options.get("interface_v1"))
-        self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
+        self._parts = 1
+        if self._options.get("interface_v1"):
+            page = sglang_pages.stretches(pool, torch.arange(l3_page_span(pool)))
+            self._parts = sglang_pages.count_blocks(page, self._part.max_bytes)
         if flag := sglang_variations.record_of_each_token():
             logger.warning("tensorkeel: only computing a token tells what %s reports", flag)
             self.clear()
@@ -96,50 +101,57 @@ class TensorkeelStorage(HiCacheStorage):
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: Any) -> None:
         name = str(host_pool_name)
-        if name not in (PoolName.KV, *_CHECKPOINT_POOLS):
+        if name.startswith(PoolName.DRAFT):
             raise ValueError(
-                f"tensorkeel cannot share this model's cache: it needs the pool '{name}', and only those for "
-                "KV, windows and Mamba's states are stored. Start SGLang without this storage backend."
+                f"tensorkeel cannot share this model's cache: its draft has the pool '{name}'. "
+                "Start SGLang without this storage backend."
             )
+        if name not in (PoolName.KV, PoolName.SWA, PoolName.MAMBA) and not self._options.get("interface_v1"):
+            raise ValueError(f'tensorkeel needs the option "interface_v1": 1 to store the pool {name!r}.')
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
         if name == PoolName.KV:
             return
         # Each rank has states of its own, even where all have the same KV pool.
         rank = self._config.tp_rank if name == PoolName.MAMBA else None
-        dtypes = [getattr(host_pool, name, None) for name in ("dtype", "conv_dtype", "temporal_dtype")]
+        formats = ("dtype", "conv_dtype", "temporal_dtype", "storage_format_tag")
+        dtypes = [getattr(host_pool, it, None) for it in formats]
         layout = [type(host_pool).__name__, host_pool.layout, host_pool.size_per_token, dtypes, rank]
         # A page has a request's state for all layers, which may exceed a block.
-        first, size = f"{name}/{identity.digest(layout)}", host_pool.get_dummy_flat_data_page().nbytes
+        page = self._like_pages[name] = host_pool.get_dummy_flat_data_page()
+        first, size = f"{name}/{identity.digest(layout)}", page.nbytes
         self._suffixes[name] = [
             f"{first}/{at}" if at else first for at in range(0, size, self._part.max_bytes)
         ]
 
     def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
         """The longest prefix after which each further pool has the pages that it needs."""
-        transfers, timeout = pool_transfers or [], self._layer.timeout
-        if any(transfer.hit_policy != PoolHitPolicy.TRAILING_PAGES for transfer in transfers):
-            return PoolTransferResult.empty()
+        companions, timeout = sglang_operations.companions_among(pool_transfers), self._layer.timeout
+        # Groups of blocks are a second form of the KV pages, without which SGLang loads those.
+        transfers = [
+            it
+            for it in pool_transfers or ()
+            if it.name not in companions and it.hit_policy != PoolHitPolicy.BLOCK_GROUPS
+        ]
 
         def is_stored(pages: int, cache: tk.Cache) -> bool:
-            windows = (
-                self._pool_keys(one.name, keys[max(0, pages - len(one.keys or [None])) : pages])
-                for one in transfers
-            )
+            windows = (self._pool_keys(one.name, _needed(one, keys, pages)) for one in transfers)
             return all(cache.prefix_len(window, timeout=timeout) == len(window) for window in windows)
 
-        full = self.batch_exists(keys, extra_info)
+        full = self._count(keys, companions, extra_info)
         pages, _ = nearest(full, timeout, lambda pages: self._attempt(partial(is_stored, pages)))
-        hits = {PoolName.KV: full} | {transfer.name: pages for transfer in transfers}
+        hits = dict.fromkeys([PoolName.KV, *companions], full) | {
+            transfer.name: pages for transfer in transfers
+        }
         return PoolTransferResult(pages, hits, [pages] if pages else [])
 
     def batch_get_v2(self, transfers: Any, extra_info: Any = None) -> dict[str, list[bool]]:
-        results = {}
-        for transfer in transfers:
+        results, others = _without_companions(transfers)
+        for transfer in others:
             pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
             page, loaded = pool.get_dummy_flat_data_page(), 0
             places = page.view(torch.uint8).split(self._part.max_bytes)
             blocks = self._attempt(partial(tk.Cache.resolve, keys=keys, timeout=self._layer.timeout)) or ()
-            for start in _page_starts(pool, transfer):
+            for start in _page_starts(pool, transfer.host_indices):
                 parts = tk.checked(blocks[loaded * len(places) : (loaded + 1) * len(places)])
                 if [part.nbytes for part in parts] != list(map(len, places)):
                     break
@@ -151,12 +163,12 @@ class TensorkeelStorage(HiCacheStorage):
         return results
 
     def batch_set_v2(self, transfers: Any, extra_info: Any = None) -> dict[str, list[bool]]:
-        results = {}
-        for transfer in transfers:
+        results, others = _without_companions(transfers)
+        for transfer in others:
             pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
             parts = [
                 part.numpy()
-                for start in _page_starts(pool, transfer)
+                for start in _page_starts(pool, transfer.host_indices)
                 for part in pool.get_data_page(start).view(torch.uint8).flatten().split(self._part.max_bytes)
             ]
             stored = self._put(partial(tk.Cache.put, keys=keys, buffers=parts, timeout=self._layer.timeout))
@@ -164,31 +176,23 @@ class TensorkeelStorage(HiCacheStorage):
         return results
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
-        wanted, timeout = self._keys(keys), self._layer.timeout
-
-        def count(cache: tk.Cache) -> int:
-            for earlier in self._starts(extra_info):
-                if (found := cache.prefix_len(earlier + wanted, timeout=timeout)) >= len(earlier):
-                    break
-            return found - len(earlier)
-
-        return (self._attempt(count) or 0) // self._parts
+        return self._count(keys, [], extra_info)
 
     def batch_get_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
-        loaded = self._load(keys, self._pages_in_pool(host_indices), extra_info)
+        loaded = self._load(keys, self._places(host_indices), extra_info)
         return [index < loaded for index in range(len(keys))]
 
     def batch_set_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
-        return [self._store(keys, self._pages_in_pool(host_indices), extra_info)] * len(keys)
+        return [self._store(keys, self._places(host_indices), extra_info)] * len(keys)
 
     def batch_get(self, keys: list[str], target_locations: Any = None, target_sizes: Any = None) -> list[Any]:
-        loaded = self._load(keys, [[target.view(-1).view(torch.uint8)] for target in target_locations])
+        loaded = self._load(keys, [Stretches([it.view(-1).view(torch.uint8)]) for it in target_locations])
         return [*target_locations[:loaded], *[None] * (len(keys) - loaded)]
 
     def batch_set(
         self, keys: list[str], values: Any = None, target_locations: Any = None, target_sizes: Any = None
     ) -> bool:
-        return self._store(keys, [[value.flatten().view(torch.uint8)] for value in values])
+        return self._store(keys, [Stretches([value.flatten().view(torch.uint8)]) for value in values])
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -223,7 +227,7 @@ class TensorkeelStorage(HiCacheStorage):
         own, group = ranks.member(f"ranks/{config.tp_rank}"), get_attn_tp_group()
         members = [own] * group.world_size
         torch.distributed.all_gather_object(members, own, group=group.cpu_group)
-        self._part = part = ranks.part_of(own, members, pool.page_size * pool.size_per_token)
+        self._part = part = ranks.part_of(own, members, max(1, pool.page_size * pool.size_per_token))
         self._layer.close()
         self._layer = Layer.from_options(
             self._options, rank=part.rank, ranks=part.ranks, engine=members[0].name if part.ranks > 1 else ""
@@ -233,7 +237,7 @@ class TensorkeelStorage(HiCacheStorage):
         namespace = sglang_tenants.own(self._namespace_in_use())
         if namespace is None:
             return None
-        return self._layer.attempt(namespace, lambda cache: call(sglang_requests.within(cache)))
+        return self._layer.attempt(namespace, lambda cache: call(sglang_operations.within(cache)))
 
     def _put(self, call: Callable[[tk.Cache], T]) -> T | None:
         namespace = sglang_tenants.own(self._namespace_in_use())
@@ -276,58 +280,124 @@ class TensorkeelStorage(HiCacheStorage):
     def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:
         return [f"{key}/{suffix}".encode() for key in keys or () for suffix in self._suffixes[pool]]
 
-    def _keys(self, keys: list[str]) -> list[bytes]:
-        return [f"{key}/{part}".encode() for key in keys for part in range(self._parts)]
-
-    def _starts(self, extra_info: Any) -> list[list[bytes]]:
-        """What to put before a call's keys: all earlier ones, or none if the layer lacks those."""
-        earlier = self._keys(_earlier_pages(extra_info))
-        return [earlier, []] if earlier else [[]]
+    def _ends(self, companions: list[str]) -> list[str]:
+        """How the keys of a page's blocks end."""
+        return [*map(str, range(self._parts)), *(self._suffixes[name][0] for name in companions)]
 
     def _pages_in_pool(self, indices: Any) -> list[Page]:
-        addresses, sizes = self.mem_pool_host.get_page_buffer_meta(indices)
-        parts = [
-            torch.frombuffer((ctypes.c_ubyte * size).from_address(address), dtype=torch.uint8)
-            for address, size in zip(addresses, sizes, strict=True)
-        ]
-        return [parts[at : at + self._parts] for at in range(0, len(parts), self._parts)]
+        pool = self.mem_pool_host
+        stretches, count = sglang_pages.stretches(pool, indices), len(indices) // l3_page_span(pool)
+        return [it.parts for it in sglang_pages.in_blocks(stretches, count)]
 
-    def _load(self, keys: list[str], pages: Sequence[Page], extra_info: Any = None) -> int:
-        """Fills a prefix of ``pages``, and says how many."""
-        wanted, timeout = self._keys(keys), self._layer.timeout
-        parts, filled = [part for page in pages for part in page], 0
+    def _places(self, indices: Any) -> list[Place]:
+        """Those of these pages' blocks, in the order of their keys."""
+        pages = [list[Place](sglang_pages.in_blocks(it, self._parts)) for it in self._pages_in_pool(indices)]
+        for name in sglang_operations.companions():
+            pool = self.registered_pools[name]
+            for page, start in zip(pages, _page_starts(pool, indices), strict=True):
+                page.append(FlatPage(pool, start, self._like_pages[name]))
+        return [place for page in pages for place in page]
 
-        def fill(cache: tk.Cache) -> None:
-            nonlocal filled
-            for earlier in self._starts(extra_info):
-                blocks = iter(cache.stream(earlier + wanted, timeout=timeout))
-                if sum(1 for _ in islice(blocks, len(earlier))) < len(earlier):
-                    continue
-                for block, part in zip(blocks, parts, strict=False):
-                    if block.nbytes != len(part) or not (sound := tk.checked([block])):
-                        break
-                    part.copy_(torch.from_dlpack(sound[0]))
-                    filled += 1
+    def _count(self, pages: list[str], companions: list[str], extra_info: Any) -> int:
+        ends, timeout = self._ends(companions), self._layer.timeout
+        earlier, wanted = _keys(sglang_operations.earlier_pages(extra_info), ends), _keys(pages, ends)
+
+        def count(cache: tk.Cache) -> int:
+            # A session's blocks, and those that were put within the last second, are found from the start.
+            keys = (earlier + wanted)[:_MAX_CALL_KEYS]
+            found = cache.prefix_len(keys, timeout=timeout) - len(earlier) if len(earlier) < len(keys) else -1
+            may_go_on, found = found < 0 or len(earlier) + found == _MAX_CALL_KEYS, max(0, found)
+            while may_go_on and found < len(wanted):
+                more = cache.prefix_len(wanted[found : found + _MAX_CALL_KEYS], timeout=timeout)
+                may_go_on, found = more == _MAX_CALL_KEYS, found + more
+            return found
+
+        return (self._attempt(count) or 0) // max(1, len(ends))
+
+    def _load(self, pages: list[str], places: Sequence[Place], extra_info: Any = None) -> int:
+        """Fills the places of the first pages, and says of how many."""
+        operation = sglang_operations.of(pages, extra_info)
+        ends = self._ends(operation.companions)
+        operation.done += len(pages)
+
+        def fill(cache: tk.Cache) -> int:
+            operation.blocks = operation.blocks or self._blocks(cache, operation, ends)
+            return sglang_pages.fill(places, operation.blocks)
+
+        return (self._attempt(fill) or 0) // len(ends)
+
+    def _blocks(self, cache: tk.Cache, operation: Operation, ends: list[str]) -> Iterator[tk.Block]:
+        """Those of all its pages. It names the earlier ones last, since that fetches them too."""
+        wanted, given = _keys(operation.pages, ends), 0
+
+        def stream(keys: list[bytes], skipped: int = 0) -> Iterator[tk.Block]:
+            nonlocal given
+            for batch in cache.stream(keys[:_MAX_CALL_KEYS], timeout=self._layer.timeout).batches():
+                for position in range(skipped, len(batch)):
+                    given += 1
+                    yield batch[position]
+                skipped = max(0, skipped - len(batch))
+
+        while (before := given) < len(wanted):
+            yield from stream(wanted[given:])
+            if given == before and (skipped := len(operation.earlier) * len(ends) + given):
+                yield from stream(_keys(operation.earlier, ends) + wanted, skipped)
+            if given == before:
                 return
 
-        self._attempt(fill)
-        return filled // self._parts
+    def _store(self, pages: list[str], places: Sequence[Place], extra_info: Any = None) -> bool:
+        operation = sglang_operations.of(pages, extra_info)
+        ends = self._ends(operation.companions)
+        return all(self._store_next(operation, ends, it) for it in sglang_pages.read(places, len(ends)))
 
-    def _store(self, keys: list[str], pages: Sequence[Page], extra_info: Any = None) -> bool:
-        blocks, timeout = self._keys(keys), self._layer.timeout
-        buffers = [part.numpy() for page in pages for part in page]
-        earlier = _earlier_pages(extra_info)
-        after = self._keys(earlier[-1:])[-1] if earlier else None
-        stored = self._put(lambda cache: cache.put(blocks, buffers, after=after, timeout=timeout))
-        return stored is not None
+    def _store_next(self, operation: Operation, ends: list[str], buffers: list[Any]) -> bool:
+        done, timeout = operation.done, self._layer.timeout
+        operation.done += len(buffers) // len(ends)
+        keys = _keys(operation.pages[done : operation.done], ends)
+        last = operation.pages[done - 1 : done] or operation.earlier[-1:]
+        position = (len(operation.earlier) + done) * len(ends)
+
+        def store(cache: tk.Cache) -> list[bytes]:
+            if operation.session and not done:
+                operation.turn = self._turn(sglang_operations.within(cache), operation, ends)
+            if operation.turn:
+                return operation.turn.append(keys, buffers, at=position, timeout=timeout)
+            return cache.put(keys, buffers, after=_keys(last, ends)[-1] if last else None, timeout=timeout)
+
+        return len(self._put(store) or ()) == len(keys)
+
+    def _turn(self, cache: tk.Cache, operation: Operation, ends: list[str]) -> tk.Turn | None:
+        """One of its session that has all the earlier pages. Without one, the pages go by their keys."""
+        if (len(operation.earlier) + len(operation.pages)) * len(ends) > _MAX_CALL_KEYS:
+            return None
+        try:
+            turn = cache.turn(str(operation.session), branches=True, timeout=self._layer.timeout)
+        except ValueError:
+            return None  # Clients choose the name.
+        earlier = _keys(operation.earlier, ends)
+        batches = turn.stream(earlier, timeout=self._layer.timeout).batches() if earlier else ()
+        return turn if sum(map(len, batches)) == len(earlier) else None
 
 
-def _page_starts(pool: Any, transfer: Any) -> list[int]:
-    return list(transfer.host_indices[:: l3_page_span(pool)].tolist())
+def _keys(pages: list[str], ends: list[str]) -> list[bytes]:
+    return [f"{page}/{end}".encode() for page in pages for end in ends]
 
 
-def _earlier_pages(extra_info: Any) -> list[str]:
-    return (extra_info and extra_info.prefix_keys) or []
+def _page_starts(pool: Any, indices: Any) -> list[int]:
+    return list(indices[:: l3_page_span(pool)].tolist())
+
+
+def _needed(transfer: Any, keys: list[str], pages: int) -> list[str]:
+    """Which of a further pool's pages a hit of so many takes."""
+    is_trailing = transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES
+    return keys[max(0, pages - len(transfer.keys or [None])) if is_trailing else 0 : pages]
+
+
+def _without_companions(transfers: Any) -> tuple[dict[str, list[bool]], list[Any]]:
+    """The results for companions, and the other transfers. SGLang counts no more than it has KV pages."""
+    companions = sglang_operations.companions()
+    results = {it.name: [True] * len(it.keys) for it in transfers if it.name in companions}
+    return results, [it for it in transfers if it.name not in results]
 
 
 def _shared_weights() -> str | None:

@@ -9,7 +9,7 @@ from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
-from tensorkeel.engines import identity, sglang_requests, sglang_tenants
+from tensorkeel.engines import identity, sglang_operations, sglang_tenants
 
 if TYPE_CHECKING:
     from tensorkeel.engines.sglang_updates import Updates
@@ -79,7 +79,7 @@ def register() -> None:
     HookRegistry.register(f"{loader}._get_weights_iterator", _around_reading, HookType.AROUND)
     HookRegistry.register(f"{loader}.load_model", _around_load, HookType.AROUND)
     HookRegistry.register(f"{loader}.load_weights_only", _around_filling, HookType.AROUND)
-    sglang_requests.register()
+    sglang_operations.register()
     sglang_tenants.register()
 
 
