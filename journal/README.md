@@ -30,7 +30,7 @@ Decisions: [the disk tier](disk-tier.md), [large chunks](large-chunks.md), [reco
 
 ## Engines
 
-Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [waiting by progress](waiting-by-progress.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [vLLM's releases and labels](following-vllm.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
+Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [waiting by progress](waiting-by-progress.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [vLLM's releases and labels](following-vllm.md), [groups of layers](groups-from-the-engine.md), [SGLang's loads and sessions](sglang-by-operation.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
 
 **What its bugs taught.** Right bytes give wrong tokens if their name leaves something out, such as [the device](bugs/other-gpu-shares-the-namespace.md) or [a reload](bugs/reloaded-weights-poison-the-cache.md). Where identity is unknown, [refuse](bugs/unnamed-engines-mix-their-parts.md), also [a rank's](bugs/lmcache-servers-mix-ranks.md).
 

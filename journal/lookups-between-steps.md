@@ -24,4 +24,19 @@ That bound is a guess: a find at home takes 1 to 2 ms of a rank's processor at a
 | with the steps | | | 29 | 2 |
 | with the socket | 22 | 9 | | |
 
+## From the thread that reads requests
+
+"When the request arrives" was still after the step under way, since vLLM queues requests between steps. So each arrival held up the running requests for its lookup. The find now leaves from vLLM's thread for input, under a lock.
+That replaces one more of vLLM's functions. Not waiting at all beside running requests would have been simpler, and would have cost each arrival a step.
+
+The scene of `engines/connector_cost.py`, with three engines up at once and taking turns: five rounds of 300 tokens each, beside five arrivals a second. The machine had a load of 70.
+
+| ms | vLLM alone | between steps | from the thread for input |
+|---|---|---|---|
+| gap between tokens: median; p99 | 20.3; 29.3 | 21.0; 33.2 | 20.6; 31.6 |
+| p99 of each round | 26.0 to 29.8 | 30.7 to 34.2 | 28.9 to 32.5 |
+| an arrival's first token, median | 41.6 | 46.3 | 43.8 |
+
+A GPU's engine schedules a step ahead, so by reading the wait was already hidden there. Its fetches now begin up to a step sooner.
+
 A hit still waits for its load, which is ordered with one step and reported with a later one.

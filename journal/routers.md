@@ -48,6 +48,11 @@ The table has no keys for an evicted chunk. Reading them from the drives would c
 
 The same run showed that the events' connection mapped all of the node's memory into the scheduler. It now connects lightly.
 
+## A test that outran the router
+
+The test of moves once saw a request go to the former engine. It waited until its own indexer had the events, which asks the engine's replay socket. The router has a subscription of its own, which its task reads when it next runs.
+Nothing ordered the two, and before that read the former engine scores 1.0 against nothing. The test now also waits until the router's log shows those batches applied. It still demands ten moves of ten, each at the first try.
+
 ## The picker
 
 - It is in Rust, in the one binary. The crate `envoy-types` took 50 s of processor time to compile, for the twenty messages that we use, so those are declared by hand, as etcd's are.

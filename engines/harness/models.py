@@ -16,6 +16,8 @@ WINDOWED, LINEAR, MAMBA = MODELS / "windowed", MODELS / "linear", MODELS / "mamb
 """Random hybrids: Gemma 3, Qwen3.5 and Falcon-H1."""
 GPT_OSS, GRANITE = MODELS / "gpt-oss", MODELS / "granite"
 """Two more: one with windows and experts, and one whose layers have either Mamba or attention."""
+CHUNKED, UNEVEN = MODELS / "chunked", MODELS / "uneven"
+"""Llama 4, and a Gemma 4 with two groups of full attention, whose pages are shorter than its windows'."""
 
 _SMALL = {
     **{"hidden_size": 128, "intermediate_size": 256, "num_hidden_layers": 4},
@@ -71,6 +73,21 @@ _RANDOM = {
             **{"layer_types": ["mamba", "attention"] * 2, "mamba_n_heads": 8, "mamba_d_head": 32},
             **{"mamba_d_state": 16, "mamba_n_groups": 1, "mamba_chunk_size": 32, "dtype": "bfloat16"},
             **{"num_local_experts": 0, "num_experts_per_tok": 0, "shared_intermediate_size": 256},
+        },
+    ),
+    CHUNKED: (
+        "llama4_text",
+        {
+            **{"head_dim": 64, "attention_chunk_size": 128, "intermediate_size_mlp": 256},
+            **{"num_local_experts": 2, "moe_layers": [], "interleave_moe_layer_step": 5},
+        },
+    ),
+    UNEVEN: (
+        "gemma4_text",
+        {
+            **{"head_dim": 64, "global_head_dim": 128, "sliding_window": 128, "num_hidden_layers": 6},
+            **{"hidden_size_per_layer_input": 0, "tie_word_embeddings": False},
+            "layer_types": ["sliding_attention", "full_attention", "full_attention"] * 2,
         },
     ),
 }

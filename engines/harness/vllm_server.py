@@ -46,10 +46,11 @@ class Vllm(Server):
         max_tokens: int = 2048,
         cache_bytes: int = 64 << 20,
         environment: Mapping[str, object] = {},
+        module: str = "vllm.entrypoints.openai.api_server",
     ) -> None:
         port = free_port()
         command = [
-            *(sys.executable, "-m", "vllm.entrypoints.openai.api_server"),
+            *(sys.executable, "-m", module),
             *("--model", model, "--served-model-name", "model", "--host", "127.0.0.1", "--port", port),
             *("--dtype", json.loads((model / "config.json").read_text())["dtype"], "--enforce-eager"),
             *("--block-size", BLOCK_TOKENS, "--max-model-len", max_tokens),

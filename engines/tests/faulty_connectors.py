@@ -179,8 +179,8 @@ class Counted(TensorkeelConnector):
 class CountedAfar(Counted):
     """Its second rank's socket is not on the scheduler's host."""
 
-    def get_handshake_metadata(self):
-        greeting = super().get_handshake_metadata()
+    def greeting(self):
+        greeting = super().greeting()
         greeting.line += "-elsewhere" * self._vllm_config.parallel_config.rank
         return greeting
 

@@ -10,6 +10,7 @@ from harness.process import until
 from support import cluster_of
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.vllm.announcements import Announcements
+from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.tokens import Record, Tokens
 from vllm.distributed.kv_events import BlockStored
 from vllm.v1.core.kv_cache_utils import maybe_convert_block_hash as hash_of
@@ -62,7 +63,7 @@ def request_of(blocks, session=None):
 def test_another_host_finds_the_tokens_of_keys_that_came_before_their_turn_had_ended():
     request, found = request_of(3000), {}
     with cluster_of(3) as cluster:
-        here, there = (Tokens(Layer(cluster.socket(host)), "model", 2) for host in range(2))
+        here, there = (Tokens(Layer(cluster.socket(host)), "model", Groups(2)) for host in range(2))
         here.begin(request)
         here.want(request.block_hashes)
         assert len(here.find()) == 3000
@@ -82,7 +83,7 @@ def test_another_host_finds_the_tokens_of_keys_that_came_before_their_turn_had_e
 def test_a_request_that_is_not_announced_does_not_silence_the_text_that_it_begins_with(kind):
     silent, plain, found = SimpleNamespace(**vars(request_of(6)) | kind), request_of(4), {}
     with cluster_of(2) as cluster:
-        here, there = (Tokens(Layer(cluster.socket(host)), "model", 2) for host in range(2))
+        here, there = (Tokens(Layer(cluster.socket(host)), "model", Groups(2)) for host in range(2))
 
         def run(request):
             here.begin(request)
@@ -102,7 +103,7 @@ def test_a_request_that_is_not_announced_does_not_silence_the_text_that_it_begin
 def test_nothing_of_a_tenants_request_is_stored_outside_its_namespaces(salt, is_stored):
     request = SimpleNamespace(**vars(request_of(4)) | {"cache_salt": salt})
     with cluster_of(1) as cluster:
-        tokens = Tokens(Layer(cluster.socket(0)), "model", 2)
+        tokens = Tokens(Layer(cluster.socket(0)), "model", Groups(2))
         tokens.begin(request)
         tokens.end(request)
         tokens.find()
@@ -113,7 +114,7 @@ def test_nothing_of_a_tenants_request_is_stored_outside_its_namespaces(salt, is_
 def test_a_key_that_was_given_up_on_is_looked_up_again_once_the_next_is_found():
     request, found = request_of(2), {}
     with cluster_of(2) as cluster:
-        here, there = (Tokens(Layer(cluster.socket(host)), "model", 2) for host in range(2))
+        here, there = (Tokens(Layer(cluster.socket(host)), "model", Groups(2)) for host in range(2))
         here.want(request.block_hashes[:1])
         here._lookups.clear()  # As after its last try.
 
@@ -137,7 +138,7 @@ def test_keys_that_can_wait_are_looked_up_after_the_others():
         asked.append(keys[0])
         return nullcontext([])
 
-    tokens = Tokens(layer, "model", 2)
+    tokens = Tokens(layer, "model", Groups(2))
     tokens.want(request.block_hashes[1:], can_wait=True)
     tokens.want(request.block_hashes[:1])
 
@@ -147,7 +148,7 @@ def test_keys_that_can_wait_are_looked_up_after_the_others():
 
 def test_a_free_removes_the_tokens_of_its_session():
     with cluster_of(2) as cluster:
-        tokens, client = Tokens(Layer(cluster.socket(0)), "model", 2), cluster.connect(1)
+        tokens, client = Tokens(Layer(cluster.socket(0)), "model", Groups(2)), cluster.connect(1)
         client.cache("model").open("chat")
 
         def is_stored(request):
@@ -170,7 +171,7 @@ def test_a_free_removes_the_tokens_of_its_session():
 def test_tokens_are_stored_although_no_session_can_have_their_request_s_name(name):
     request = request_of(10, name)
     with cluster_of(2) as cluster:
-        tokens = Tokens(Layer(cluster.socket(0)), "model", 2)
+        tokens = Tokens(Layer(cluster.socket(0)), "model", Groups(2))
         stored = cluster.connect(1).cache("tokens/model")
 
         def is_stored():

@@ -75,6 +75,18 @@ def test_each_turn_on_another_host_has_as_much_cached_as_vllm_alone_would(site, 
     assert hits[0] == 0 < hits[1] < hits[2]
 
 
+def test_an_agent_and_its_sub_agent_under_one_name_each_have_as_much_cached_as_alone(site):
+    histories, hits = [prompt("agent", 600), prompt("sub-agent", 550)], []
+    for turn, engine in enumerate([site.first, site.second, site.first]):
+        for history in histories:
+            alone = site.cold.generate(history)
+
+            assert take_turn(engine, history, "family") == (alone.tokens, alone.cached_tokens)
+            hits.append(alone.cached_tokens)
+            history += alone.tokens + prompt(f"turn {turn}", 475)
+    assert all(hits[2:])
+
+
 def test_a_second_host_gives_the_tokens_of_a_cold_run_and_fetches_one_checkpoint(site):
     tokens = prompt("cold", 1500)
     cold, _ = take_turn(site.cold, tokens)

@@ -16,7 +16,7 @@ from tensorkeel.engines.joined import Joined
 from tensorkeel.engines.vllm import layout, lmcache_salts, stamps, variations
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 from tensorkeel.engines.vllm.finder import Finder
-from tensorkeel.engines.vllm.groups import Groups
+from tensorkeel.engines.vllm.groups import Groups, Reach
 from tensorkeel.engines.vllm.messages import Greeting
 from vllm import SamplingParams, envs
 from vllm.config import KVTransferConfig, SpeculativeConfig
@@ -265,7 +265,9 @@ def test_a_decoder_does_not_wait_for_keys_that_are_made_in_another_way(config, a
 
 @pytest.mark.parametrize(("has_mtp", "blocks"), [(False, 3), (True, 2)])
 def test_a_decoder_waits_for_the_checkpoint_that_its_prefiller_stores(config, has_mtp, blocks):
-    groups = Groups(32, reach={1: 1}, tokens_after_a_hit=32 if has_mtp else 1)
+    groups = Groups(
+        32, reach={1: Reach(32, lambda tokens: tokens - 1)}, tokens_after_a_hit=32 if has_mtp else 1
+    )
     with patch.object(Groups, "of", lambda *_: groups):
         find = handed_over(scheduler_of(config), scheduler_of(config), 100)
     finder, stored = (

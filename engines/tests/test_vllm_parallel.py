@@ -59,15 +59,15 @@ def test_two_ranks_and_one_share_a_cache_both_ways(site):
     cache = client.cache(*one.namespaces)
 
     def take_turn(engine, tokens):
-        answer = engine.generate(tokens, "both ways")
+        answer = engine.generate(tokens, session)
         engine.forget()
         return answer.tokens, answer.cached_tokens
 
     def numbers():
-        return torch.cat([torch.from_dlpack(it) for it in cache.read("both ways")]).view(torch.float32)
+        return torch.cat([torch.from_dlpack(it) for it in cache.read(session)]).view(torch.float32)
 
     for writer, reader in (one, two), (two, one):
-        tokens = prompt(f"from {writer is one}")
+        tokens = prompt(session := f"from {writer is one}")
         (cold, _), own = take_turn(reader, tokens), numbers()
         cache.drop()
 

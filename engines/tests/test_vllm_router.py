@@ -190,14 +190,17 @@ def test_after_moves_and_a_restart_under_load_no_block_is_unannounced_and_none_s
     stop, turns = threading.Event(), [0] * 6
 
     def agent(number):
-        tokens = []
+        tokens, name = [], f"agent {number}"
         while not stop.is_set():
-            tokens = tokens[: 0 if len(tokens) > 1500 else None] + prompt(None, 200)
-            tokens += site.router.generate(tokens, f"agent {number}").tokens
+            if len(tokens) > 1500:
+                # Under the same name it would be a branch, which no move takes along.
+                tokens, name = [], f"agent {number} from turn {turns[number]}"
+            tokens += prompt(None, 200)
+            tokens += site.router.generate(tokens, name).tokens
             turns[number] += 1
             with suppress(tk.Error):
-                site.cache.move(f"agent {number}", f"host-{turns[number] // 2 % 2}", timeout=5)
-        return tokens
+                site.cache.move(name, f"host-{turns[number] // 2 % 2}", timeout=5)
+        return tokens, name
 
     def let_each_take(count):
         enough = [taken + count for taken in turns]
@@ -215,13 +218,13 @@ def test_after_moves_and_a_restart_under_load_no_block_is_unannounced_and_none_s
             stop.set()
 
     # Whatever the restart has cost a session, one more turn makes all of it known at its home.
-    for number, tokens in enumerate(agent.result() for agent in agents):
-        site.engines[number % 2].generate(tokens, f"agent {number}", tokens=1)
+    for number, (tokens, name) in enumerate(agent.result() for agent in agents):
+        site.engines[number % 2].generate(tokens, name, tokens=1)
         whole = len(tokens) // BLOCK_TOKENS * BLOCK_TOKENS
         until(lambda: site.indexers[number % 2].holds(tokens).get("CPU") == whole)  # noqa: B023
-        site.cache.move(f"agent {number}", f"host-{1 - number % 2}")
+        site.cache.move(name, f"host-{1 - number % 2}")
         until(lambda: site.indexers[1 - number % 2].holds(tokens).get("CPU") == whole)  # noqa: B023
-        site.cache.free(f"agent {number}")
+        site.cache.free(name)
 
     for host, indexer in enumerate(site.indexers):
         site.cluster.connect(host).cache(site.cache.namespace).drop()

@@ -45,7 +45,7 @@ def request(name, params=None):
             "block_hashes": [name.encode()],
             "num_tokens": 40,
         },
-        **{"num_preemptions": 0, "skip_reading_prefix_cache": False},
+        **{"num_preemptions": 0, "skip_reading_prefix_cache": False, "resumable": False},
         **dict.fromkeys(("session_id", "lora_request", "mm_features", "cache_salt", "trace_headers")),
     )
 
@@ -181,8 +181,7 @@ def test_only_the_end_of_our_load_frees_the_pages_of_a_request_that_ended_during
 def test_a_decoder_waits_only_for_a_prefiller_of_its_own_namespace(theirs, monkeypatch):
     def started(namespaces):
         engine = connect(ranks=len(namespaces))
-        greetings = {(0, rank): connector.Greeting(name) for rank, name in enumerate(namespaces)}
-        engine.set_xfer_handshake_metadata_pp_aware(greetings)
+        engine._greet(list(map(connector.Greeting, namespaces)))
         return engine
 
     monkeypatch.setattr(connector, "logger", logger := MagicMock())
@@ -196,13 +195,19 @@ def test_a_decoder_waits_only_for_a_prefiller_of_its_own_namespace(theirs, monke
     assert (find.handed_over, logger.warning_once.called) == (is_same, not is_same)
 
 
-def test_a_decoder_that_was_given_another_connectors_greetings_waits():
-    decoder = connect()
-    decoder.set_xfer_handshake_metadata_pp_aware({(0, 0): object()})
+def test_a_find_leaves_once_on_arrival_and_ends_if_vllm_never_queues_its_request(clock):
+    engine, taken, refused = connect(), request("taken"), request("refused")
+    engine._scheduler.lines = lines = MagicMock(**{"answers.return_value": []})
+    engine.on_arrival(taken)
+    engine.on_arrival(refused)
+    finds = [call.args[0] for call in lines.send.call_args_list]
 
-    _, [find] = step(decoder, [request("decode", DECODE | {scheduler.NAMESPACE_PARAM: "any"})])
+    engine.on_new_request(taken)
+    clock.now += TIMEOUT_S + 1
+    orders = engine.build_connector_meta(SimpleNamespace(num_scheduled_tokens={}))
 
-    assert find.handed_over
+    assert [list(find.keys) for find in finds] == [[b"taken"], [b"refused"]]
+    assert (lines.send.call_count, orders.finds, orders.ended) == (2, [], [finds[1].ticket])
 
 
 def test_a_decoder_does_not_wait_for_another_connectors_prefiller():

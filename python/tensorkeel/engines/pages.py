@@ -6,7 +6,7 @@ is filled. What is not registered with the driver goes through a ring of pinned 
 """
 
 import ctypes
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from itertools import groupby
@@ -26,13 +26,20 @@ class Pages:
 
     A block of a group is that page of each of its views, one after another. Its contents are opaque. Any
     thread may copy, which makes the cache's device its current one.
+
+    If a group's blocks have several pages, its ``slots`` say which of those each view takes. Calls then name
+    the pages of one block after those of the other.
     """
 
-    def __init__(self, groups: Sequence[Sequence[torch.Tensor]]) -> None:
+    def __init__(
+        self, groups: Sequence[Sequence[torch.Tensor]], slots: Mapping[int, Sequence[int]] = {}
+    ) -> None:
         self.block_bytes: list[int] = block_bytes(groups)
         self.registrar: Registrar | None = None
         self._groups = list(map(_in_words, groups))
-        self._device = groups[0][0].device
+        self._slots = [slots.get(group, [0] * len(views)) for group, views in enumerate(groups)]
+        self._widths = [max(own, default=0) + 1 for own in self._slots]
+        self._device = next(view for views in groups for view in views).device
         if self._device.type not in ("cpu", "cuda"):
             raise ValueError(f"caches on {self._device.type} are not supported")
         self._staging_bytes = max(STAGING_BYTES, *self.block_bytes)
@@ -57,11 +64,11 @@ class Pages:
 
         Each batch is checked while the one before it crosses the bus. ``share`` is as for `tk.checked`.
         """
-        if len(blocks) != len(pages):
+        if len(blocks) * self._widths[group] != len(pages):
             raise ValueError(f"{len(blocks)} blocks cannot fill {len(pages)} pages")
         lane, registrar = self._inward, self.registrar
         with registrar.held() if registrar else nullcontext(), lane.taken(pages, after) as indices:
-            for batch, buffer, rows in self._batches(group, len(pages), lane):
+            for batch, buffer, rows in self._batches(group, len(blocks), lane):
                 if len(sound := tk.checked(blocks[batch], share)) < len(rows):
                     raise tk.Miss("a block does not match its checksum")
                 sources = _stretches(sound, rows)
@@ -71,18 +78,18 @@ class Pages:
                     else:
                         self._ring.copy(sources, rows.view(-1))
                 with lane.using(buffer, lane.kernels):
-                    for view, part in _columns(self._groups[group], rows):
-                        view.index_copy_(0, indices[batch], part)
+                    for view, at, part in self._columns(group, indices, batch, rows):
+                        view.index_copy_(0, at, part)
 
     def read(self, group: int, pages: Sequence[int], after: Any) -> list[Any]:
-        """A buffer with the block of each page."""
-        lane, size = self._outward, self.block_bytes[group]
-        blocks = staging.pinned(len(pages) * size, self._device).view(len(pages), size)
+        """A buffer with each block of these pages."""
+        lane, size, count = self._outward, self.block_bytes[group], len(pages) // self._widths[group]
+        blocks = staging.pinned(count * size, self._device).view(count, size)
         with lane.taken(pages, after) as indices:
-            for batch, buffer, rows in self._batches(group, len(pages), lane):
+            for batch, buffer, rows in self._batches(group, count, lane):
                 with lane.using(buffer, lane.kernels):
-                    for view, part in _columns(self._groups[group], rows):
-                        torch.index_select(view, 0, indices[batch], out=part)
+                    for view, at, part in self._columns(group, indices, batch, rows):
+                        torch.index_select(view, 0, at, out=part)
                 with lane.using(buffer, lane.bus):
                     blocks[batch].copy_(rows, non_blocking=True)
         return list(blocks.numpy())
@@ -92,7 +99,7 @@ class Pages:
 
         No page is read once the generator has ended or been closed.
         """
-        step = self._staging_bytes // self.block_bytes[group]
+        step = self._staging_bytes // self.block_bytes[group] * self._widths[group]
         batch = self.read(group, pages[:step], after)
         with ThreadPoolExecutor(1, "tensorkeel-read") as reader:
             for at in range(step, len(pages), step):
@@ -126,6 +133,15 @@ class Pages:
         for at in range(0, count, step):
             buffer = next(lane.buffers)
             yield slice(at, at + step), buffer, buffer.data[: min(step, count - at) * size].view(-1, size)
+
+    def _columns(
+        self, group: int, indices: torch.Tensor, batch: slice, rows: torch.Tensor
+    ) -> Iterator[tuple[torch.Tensor, torch.Tensor, torch.Tensor]]:
+        """Each view, with its pages of the ``batch`` and the columns of ``rows`` that belong to it."""
+        views, by_slot = self._groups[group], indices.view(-1, self._widths[group])[batch].unbind(1)
+        columns = rows.view(views[0].dtype).split([view.shape[1:].numel() for view in views], dim=1)
+        for view, slot, part in zip(views, self._slots[group], columns, strict=True):
+            yield view, by_slot[slot], part.unflatten(1, view.shape[1:])
 
 
 def block_bytes(groups: Sequence[Sequence[torch.Tensor]]) -> list[int]:
@@ -170,15 +186,6 @@ def _copy(sources: Sequence[Range], target: torch.Tensor) -> None:
         source = torch.frombuffer((ctypes.c_ubyte * size).from_address(address), dtype=torch.uint8)
         target[at : at + size].copy_(source, non_blocking=True)
         at += size
-
-
-def _columns(
-    views: Sequence[torch.Tensor], rows: torch.Tensor
-) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-    """Each view, with the columns of ``rows`` that belong to it."""
-    columns = rows.view(views[0].dtype).split([view.shape[1:].numel() for view in views], dim=1)
-    for view, part in zip(views, columns, strict=True):
-        yield view, part.unflatten(1, view.shape[1:])
 
 
 def _in_words(views: Sequence[torch.Tensor]) -> list[torch.Tensor]:

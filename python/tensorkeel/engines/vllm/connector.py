@@ -47,7 +47,6 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         releases.check()
-        releases.keep_handshakes_apart()
         parallel = vllm_config.parallel_config
         if (
             not self._obstacle()
@@ -80,7 +79,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._greeting: Greeting | None = None
         self._follower: Follower | None = None
         events = vllm_config.kv_events_config
-        if role == KVConnectorRole.SCHEDULER and self._groups and events and events.enable_kv_cache_events:
+        is_published = role == KVConnectorRole.SCHEDULER and events and events.enable_kv_cache_events
+        # An event names one group's pages, and only whole blocks have keys.
+        if is_published and self._groups and self._groups.widths[self._groups.full] == 1:
             self._announcer = Announcer(events, self._groups)
 
     @property
@@ -118,21 +119,16 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             logger.warning("tensorkeel: %s, so this engine does not use the shared cache", self._obstacle())
             self.leave_shared_cache(for_good=True)
         self._follower = Follower.join(self)
-
-    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
-        if self._scheduler.namespaces:
-            return  # vLLM repeats this when it wakes up.
-        self._greet([metadata[rank] for rank in sorted(metadata)])
-        greetings = [it for it in metadata.values() if isinstance(it, Greeting)]
-        if len(greetings) == self._vllm_config.parallel_config.world_size:
+        if self._follower and self._groups:
+            # vLLM's own handshake reaches only one of `MultiConnector`'s children in 0.32.
+            greetings = self._follower.on_workers_of(self, "greeting")
+            self._greet(greetings)
             self._scheduler.lines = Lines.to([it.line for it in greetings])
             self._scheduler.block_bytes = max(it.block_bytes for it in greetings)
 
     def _greet(self, greetings: list[Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
-        # Under `MultiConnector` these may be another connector's greetings.
-        if namespaces := {str(it.namespace) for it in greetings if isinstance(it, Greeting)}:
-            self._scheduler.namespaces = sorted(namespaces)
+        self._scheduler.namespaces = sorted({str(it.namespace) for it in greetings})
         if Greeting(None) in greetings:
             # One rank's weights decide the blocks of all.
             self.leave_shared_cache(for_good=True)
@@ -140,6 +136,10 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config, lightly=True)
             kind, _ = self._kv_cache_manager.kv_cache_event_metadata[self._groups.full]
             self._announcer.start(layer, str(greetings[0].namespace), kind)
+
+    def on_arrival(self, request: Any) -> None:
+        """From the thread that reads requests, while a step may be under way."""
+        self._scheduler.arrived(request)
 
     def on_new_request(self, request: Any) -> None:
         self._aborted.pop(request.request_id, None)
@@ -281,8 +281,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         weights = layout.weights(config)
         self._namespace_for = layout.namespaces(config, self._kv_cache_config, views, rank, processor)
         self._first_weights = weights or "unknown"
-        check_block_bytes(block_bytes(views))
-        self._part_bytes = max(block_bytes(views))
+        self._part_bytes = max(block_bytes(self._groups.stored(views)[0]))
+        check_block_bytes(self._part_bytes)
         part, members = self._meet_ranks(self._first_weights)
         namespace = part.namespace
         if part.ranks == len(members) and layout.can_be_by_head(config, self._kv_cache_config, kv_caches):
@@ -290,7 +290,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             # It is the same on all ranks, so a later meeting leaves it as it is.
             self._namespace_for = layout.namespaces(config, self._kv_cache_config, views, None, processor)
             namespace = self._namespace_for(self._first_weights)
-        pages = Pages(views)
+        pages = Pages(*self._groups.stored(views))
         own = members[rank % len(members)]
         alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
         layer = Layer.from_options(
@@ -355,7 +355,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             torch.distributed.all_gather_object(members, own, group=get_tp_group().cpu_group)
         return ranks.part_of(own, members, self._part_bytes), members
 
-    def get_handshake_metadata(self) -> Greeting | None:
+    def greeting(self) -> Greeting | None:
         return self._greeting
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:

@@ -58,7 +58,7 @@ class Announcer(EventPublisher):
 
     def start(self, layer: Layer, namespace: str, kind: str | None) -> None:
         """Begins to follow the node. ``kind`` is vLLM's name for the group with full attention."""
-        self._tokens = Tokens(layer, namespace, self._groups.block_tokens)
+        self._tokens = Tokens(layer, namespace, self._groups)
         announcements = Announcements(self._groups.block_tokens, self._groups.full, kind)
         self._ended, earlier = threading.Event(), self._follower
         work = (layer, namespace, self._tokens, announcements, self._ended)

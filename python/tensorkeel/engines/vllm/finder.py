@@ -124,7 +124,7 @@ class Finder:
     ) -> dict[int, list[tk.Block]] | None:
         """That after so many ``blocks``, of the ``most`` that were found."""
         if not (wanted := self._groups.checkpoint_keys(keys, blocks)):
-            return {}
+            return self._groups.by_group(blocks, [])
         found = context.checkpoint(blocks, wanted, may_be_state=_may_be_state(context, blocks, most))
         if found is None:
             return None

@@ -43,6 +43,7 @@ class Follower:
         releases.replace(core, "reset_prefix_cache", self._reset)
         releases.replace(core, "collective_rpc", self._call_workers)
         releases.replace(scheduler, "schedule", self._schedule)
+        releases.replace(core, "preprocess_add_request", self._take_in)
 
     @staticmethod
     def join(connector: Any) -> "Follower | None":
@@ -56,6 +57,11 @@ class Follower:
             follower._connectors.append(connector)
         follower._bar_the_unlabelled()
         return follower
+
+    def on_workers_of(self, connector: Any, method: str, *arguments: object) -> list[Any]:
+        """Calls the workers' halves of one of `ours`."""
+        index = ours(self.scheduler.connector).index(connector)
+        return list(self._core.model_executor.collective_rpc(_in_worker, args=(index, method, *arguments)))
 
     def note_adapters(self) -> None:
         """Tells LMCache's connector which of them the ranks have replaced."""
@@ -99,10 +105,10 @@ class Follower:
         # Otherwise it is refused with or without us, and waiting would only hold up those requests.
         if connectors and (reset_running_requests or not scheduler.running):
             # Our pages are freed by the reports of later steps, and an engine may make none.
-            for index, connector in enumerate(connectors):
+            for connector in connectors:
                 if reset_connector:
                     connector.reset_cache()  # vLLM does not get that far if its own reset raises.
-                connector.settle(partial(self._on_workers, index, "settle_worker"))
+                connector.settle(partial(self.on_workers_of, connector, "settle_worker"))
             queues.undo_loads(scheduler, connectors)
             scheduler.defer_block_free = False
         try:
@@ -114,6 +120,12 @@ class Follower:
             for connector in connectors:
                 connector.standing.note_reset()
         return succeeded
+
+    def _take_in(self, prepare: Call, *arguments: Any, **options: Any) -> Any:
+        request, *_ = prepared = prepare(*arguments, **options)
+        for connector in ours(self.scheduler.connector):
+            connector.on_arrival(request)
+        return prepared
 
     def _schedule(self, schedule: Call, *arguments: Any, **options: Any) -> Any:
         is_due = self._witness_due_at is not None and time.monotonic() >= self._witness_due_at
@@ -131,17 +143,13 @@ class Follower:
             self._before_update()
         awaits = any(it.awaits_witness for it in news)
         self._witness_due_at = time.monotonic() + _WITNESS_INTERVAL_S if awaits else None
-        for index, connector in enumerate(ours(self.scheduler.connector)):
-            connector.follow_weights(partial(self._on_workers, index), self._core.reset_encoder_cache)
+        for connector in ours(self.scheduler.connector):
+            connector.follow_weights(partial(self.on_workers_of, connector), self._core.reset_encoder_cache)
 
     def _leave_adapters(self, numbers: set[int]) -> None:
         self._replaced_adapters |= numbers
         for connector in ours(self.scheduler.connector, "leave_adapters"):
             connector.leave_adapters(numbers)
-
-    def _on_workers(self, index: int, method: str, *arguments: object) -> list[Any]:
-        """Calls the workers' halves of one of `ours`."""
-        return list(self._core.model_executor.collective_rpc(_in_worker, args=(index, method, *arguments)))
 
 
 def ours(connector: Any, method: str = "settle_worker") -> list[Any]:

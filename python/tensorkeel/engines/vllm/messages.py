@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, Self
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
-    KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
     KVConnectorWorkerMetadata,
 )
@@ -116,7 +115,7 @@ class Saved(NamedTuple):
 
 
 @dataclass
-class Greeting(KVConnectorHandshakeMetadata):
+class Greeting:
     """From each worker to the scheduler, once, at the start."""
 
     namespace: str | None

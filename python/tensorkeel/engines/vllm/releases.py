@@ -9,6 +9,7 @@ import traceback
 from collections.abc import Callable
 from functools import cache, wraps
 from importlib import import_module
+from types import SimpleNamespace
 from typing import Any, NoReturn, TypeVar
 
 import vllm
@@ -33,7 +34,7 @@ _USED_LATER = {
     "v1.executor.abstract:Executor": "collective_rpc is_sleeping",
     "distributed.kv_transfer.kv_connector.v1.base:KVConnectorBase_V1": """bind_kv_cache_manager
         build_connector_worker_meta get_transfer_results has_pending_push_work on_new_request reset_cache
-        set_xfer_handshake_metadata_pp_aware update_connector_output""",
+        update_connector_output""",
 }
 
 
@@ -75,33 +76,39 @@ def specs_of(group: Any) -> list[Any]:
     return list(holder.kv_cache_specs.values()) if hasattr(holder, "kv_cache_specs") else [holder]
 
 
-def reach_of(group: Any) -> int | str:
-    """How many of its last pages a request needs to resume, or 0 for all. Otherwise the group's kind."""
-    spec = specs_of(group)[0]
+def manager_of(group: Any, index: int, block_tokens: int, config: Any) -> Any:
+    """One like that which allots the group's pages, to be asked about them. `None` if a hit leaves it out."""
+    from vllm.v1.core import single_type_kv_cache_manager as managers
+
     if hasattr(group, "manager_config"):
-        from vllm.v1.core import single_type_kv_cache_manager as managers
-
-        kind, settings = group.manager_cls, group.manager_config.params
-        is_full = kind in (managers.FullAttentionManager, managers.SinkFullAttentionManager)
-        is_window = kind is managers.SlidingWindowManager and group.prefix_cacheable
-        is_window = is_window and type(spec).__name__ == "AttentionSpec"
-        is_state = kind is managers.MambaManager and settings.enable_prefix_caching
+        kind, described = group.manager_cls, group
     else:
-        from vllm.v1 import kv_cache_interface as specs
+        described = specs_of(group)[0]
+        kind = managers.KVCacheSpecRegistry.get_manager_class(described, group.role)
+    if not described.prefix_cacheable:
+        return None
+    return kind(
+        described,
+        block_pool=SimpleNamespace(null_block=None),
+        enable_caching=True,
+        kv_cache_group_id=index,
+        scheduler_block_size=block_tokens,
+        dcp_world_size=config.parallel_config.decode_context_parallel_size,
+    )
 
-        kind, settings = type(spec), spec
-        is_full = isinstance(spec, specs.FullAttentionSpec) and kind is not specs.RSWASpec
-        is_window = kind is specs.SlidingWindowSpec
-        is_state = isinstance(spec, specs.MambaSpec) and spec.mamba_cache_mode == "align"
-    if is_window:
-        return max(1, -int((1 - settings.sliding_window) // spec.block_size))
-    return 0 if is_full else 1 if is_state else str(kind.__name__)
+
+def unread_tokens(manager: Any, tokens: int) -> int:
+    """How many of so many first ones the next token does not depend on. A draft has more kept for it."""
+    settings = manager.manager_config.params if hasattr(manager, "manager_config") else manager
+    return max(0, int(manager.get_num_skipped_tokens(tokens + getattr(settings, "extra_retained_tokens", 0))))
 
 
 def is_plain_attention(group: Any) -> bool:
     """Whether its pages have just the keys and values of each head, for every token."""
+    if hasattr(group, "manager_config") and group.manager_cls.__name__ != "FullAttentionManager":
+        return False
     plain = "AttentionSpec" if hasattr(group, "manager_config") else "FullAttentionSpec"
-    return reach_of(group) == 0 and all(type(spec).__name__ == plain for spec in specs_of(group))
+    return all(type(spec).__name__ == plain for spec in specs_of(group))
 
 
 def tokens_after_a_hit(config: Any, block_tokens: int, is_hybrid: bool) -> int:
@@ -140,24 +147,6 @@ def reloads_by_layer(model: Any) -> bool:
     except ImportError:
         return True
     return not reloads_directly(model)
-
-
-@cache
-def keep_handshakes_apart() -> None:
-    """0.32's `MultiConnector` gives every child the first one's."""
-    from vllm.distributed.kv_transfer.kv_connector.v1 import multi_connector
-
-    def gather(_: Call, parent: Any) -> list[Any]:
-        return [child.get_handshake_metadata() for child in parent.sub_connectors]
-
-    def deal(_: Call, parent: Any, by_rank: dict[Any, list[Any]]) -> None:
-        for index, child in enumerate(parent.sub_connectors):
-            if own := {rank: each[index] for rank, each in by_rank.items() if each[index] is not None}:
-                child.set_xfer_handshake_metadata_pp_aware(own)
-
-    if not hasattr(multi_connector, "MultiKVConnectorHandshakeMetadata"):
-        replace(multi_connector.MultiConnector, "get_handshake_metadata", gather)
-        replace(multi_connector.MultiConnector, "set_xfer_handshake_metadata_pp_aware", deal)
 
 
 def _has(kind: type, name: str) -> bool:

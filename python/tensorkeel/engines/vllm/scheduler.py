@@ -6,11 +6,13 @@ on pages that are not there yet, and nothing that was computed from a failed loa
 """
 
 import math
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import wraps
 from itertools import count
-from typing import Any
+from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 from vllm.v1.core import kv_cache_utils
@@ -24,6 +26,8 @@ from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.lines import Lines
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, SaveKind
 from tensorkeel.engines.vllm.rounds import Rounds
+
+Method = TypeVar("Method", bound=Callable[..., Any])
 
 # vLLM asks about its whole queue, and whatever is found stays pinned until its request is scheduled.
 MAX_WAITING_WITH_PINS = 16
@@ -84,6 +88,17 @@ class _Saving:
     outcomes: list[bool] = field(default_factory=list)
 
 
+def _locked(method: Method) -> Method:
+    """Keeps `Scheduler.arrived` out."""
+
+    @wraps(method)
+    def locked(scheduler: "Scheduler", *arguments: Any) -> Any:
+        with scheduler._lock:
+            return method(scheduler, *arguments)
+
+    return cast(Method, locked)
+
+
 class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
@@ -100,6 +115,9 @@ class Scheduler:
         self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
         self._workers, self._role, self._timeout = workers, role, timeout
         self._tickets, self._save_numbers = count(), count()
+        self._lock = threading.RLock()
+        self._arriving: dict[str, float] = {}
+        """Since when each request has had a find, until vLLM queues it."""
         self._queued: dict[str, Any] = {}
         self._turned_away: dict[str, float] = {}
         self._must_fetch: set[str] = set()
@@ -141,13 +159,24 @@ class Scheduler:
         """Adds to one of those."""
         self._counts[name] = self._counts.get(name, 0) + more
 
+    @_locked
+    def arrived(self, request: Any) -> None:
+        """vLLM queues it only after the step under way. By then its find is answered, and holds up nobody."""
+        has_room = not self._queued and len(self._waiting) < _MAX_FOUND_AHEAD
+        is_new = not request.resumable and request.request_id not in self._stays
+        if self.lines and has_room and is_new and self.may_share(request):
+            self._begin(request, self._is_handed_over(request))
+            self._arriving[request.request_id] = time.monotonic()
+
+    @_locked
     def queued(self, request: Any) -> None:
-        """The request has arrived. Its blocks are fetched while it waits for its turn."""
-        if self.may_share(request):
+        """Its blocks are fetched while it waits for its turn."""
+        if self._arriving.pop(request.request_id, None) is None and self.may_share(request):
             self._queued[request.request_id] = request
             if self.lines:
                 self._find_ahead()
 
+    @_locked
     def loadable_tokens(self, request: Any, computed_tokens: int) -> int | None:
         """How many tokens after ``computed_tokens`` can be loaded, or `None` if that is not known yet."""
         if not self.may_share(request):
@@ -178,10 +207,12 @@ class Scheduler:
         if blocks <= (first := stay.first_to_load):
             return 0
         # vLLM shares loaded pages only once their load has ended. Siblings then need no copy of their own.
-        alike = (it for it in self._loading.values() if it.is_mostly(request.block_hashes, first, blocks))
+        keys = self._groups.keys(request)
+        alike = (it for it in self._loading.values() if it.is_mostly(keys, first, blocks))
         stay.leader = stay.leader or next(alike, None)
         return None if _follows(stay) else (blocks - first) * self._block_tokens
 
+    @_locked
     def allocated(self, request: Any, pages: Sequence[list[int]], external_tokens: int) -> None:
         """vLLM has made room for the request, and expects ``external_tokens`` to be loaded."""
         if request.lora_request:
@@ -194,18 +225,19 @@ class Scheduler:
             return
         first = stay.first_to_load
         end = first + external_tokens // self._block_tokens
-        # Pages before the first are vLLM's own hit, which other requests may be reading.
-        checkpoint = {
-            group: pages[group][max(first, positions.start) : end]
-            for group, positions in self._groups.checkpoint(end).items()
-        }
-        full = pages[self._groups.full][first:end]
+        checkpoint = {}
+        for group, at in self._groups.checkpoint(end).items():
+            # Earlier pages are vLLM's own hit, which other requests may be reading. Page 0 stands for none.
+            start = max(at.start, first * self._block_tokens // self._groups.reach[group].page_tokens)
+            if own := list(filter(None, pages[group][start : at.stop])):
+                checkpoint[group] = own
+        full = self._groups.pages(pages, first, end)
         self._orders.loads.append(
             Load(stay.ticket, request.request_id, first, full, checkpoint, stay.is_retry)
         )
         if full:
             self._loading[request.request_id] = _Loading(
-                dict(enumerate(request.block_hashes[first:end], first))
+                dict(enumerate(self._groups.keys(request)[first:end], first))
             )
         self.count("tensorkeel_loaded_tokens", external_tokens)
 
@@ -216,6 +248,7 @@ class Scheduler:
             loading.has_ended = True
         return {name for name, it in ended.items() if any(len(seen) > 1 for seen in it.digests.values())}
 
+    @_locked
     def finished(self, request: Any) -> bool:
         """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
         self._adapters.pop(request.request_id, None)
@@ -228,6 +261,7 @@ class Scheduler:
             return False
         return not stay.lost_a_save and all(answer.can_save for answer in stay.answers)
 
+    @_locked
     def orders(self, scheduled_tokens: dict[str, int]) -> Orders:
         """What the workers are to do around a step that computes so many tokens of each request."""
         for request_id, tokens in scheduled_tokens.items():
@@ -238,6 +272,8 @@ class Scheduler:
                 self._save(
                     stay, stay.request.num_computed_tokens + tokens, self.is_for_a_decoder(stay.request)
                 )
+        for name in [name for name, at in self._arriving.items() if time.monotonic() > at + self._timeout]:
+            self._end(name)  # vLLM may have turned it away.
         self._find_ahead()
         self._patience, self._awaited = PATIENCE_S, set()
         if self.lines:
@@ -248,6 +284,7 @@ class Scheduler:
         orders, self._orders = self._orders, Orders()
         return orders
 
+    @_locked
     def hear(self, reports: Reports) -> None:
         """Takes in what the workers have finished."""
         for request_id, peers, value in reports.checked:
@@ -273,6 +310,7 @@ class Scheduler:
                 saving.stay.lost_a_save |= not is_saved
                 self.count("tensorkeel_saved_pages" if is_saved else "tensorkeel_unsaved_pages", saving.count)
 
+    @_locked
     def settle(self, on_workers: Callable[[list[Save]], list[Reports | None]]) -> None:
         """Lets go of every page. ``on_workers`` returns once they have done all saves, also those given."""
         saves, self._orders.saves = self._orders.saves, []
@@ -283,6 +321,7 @@ class Scheduler:
             self._manager.block_pool.free_blocks(reversed(saving.pages))
             saving.pages = []
 
+    @_locked
     def retire(self) -> None:
         """Neither loads nor saves until `rejoin`."""
         self._retired = True
@@ -372,7 +411,7 @@ class Scheduler:
         self._stays[request.request_id] = self._waiting[stay.ticket] = stay
         # The last token is always computed, for its logits.
         usable = (request.num_tokens - 1) // self._block_tokens
-        session, keys = request.session_id or None, tk.Keys(request.block_hashes)
+        session, keys = request.session_id or None, tk.Keys(self._groups.keys(request))
         lora = request.lora_request and loras.name_of(request.lora_request)
         has_media = bool(request.mm_features)
         tenant = tenants.in_salt(request.cache_salt)
@@ -391,6 +430,7 @@ class Scheduler:
             self._awaited.add(stay.ticket)
 
     def _end(self, request_id: str) -> None:
+        self._arriving.pop(request_id, None)
         self._queued.pop(request_id, None)
         self._turned_away.pop(request_id, None)
         self._must_fetch.discard(request_id)
@@ -402,9 +442,9 @@ class Scheduler:
             self._orders.ended.append(stay.ticket)
 
     def _save(self, stay: _Stay, computed_tokens: int, at_once: bool) -> None:
-        request, first = stay.request, stay.saved
+        request, first, keys = stay.request, stay.saved, self._groups.keys(stay.request)
         # Only tokens that are final have hashes, so a speculated one is never saved.
-        end = min(computed_tokens // self._block_tokens, len(request.block_hashes))
+        end = min(computed_tokens // self._block_tokens, len(keys))
         if not self._may_save(stay):
             return
         checkpoints = self._new_checkpoints(stay, end) if self._groups.reach else {}
@@ -413,13 +453,12 @@ class Scheduler:
             end = min(end, max(stay.checkpointed, self._groups.last_checkpoint(request.num_prompt_tokens)))
         if end > first and not (at_once or checkpoints):
             end -= (end - first) % min(_GATHERED_BLOCKS, max(1, GATHERED_BYTES // self.block_bytes))
-        if end > first and (pages := self._pages(stay)[self._groups.full][first:end]):
-            stay.saved = first + len(pages)
-            self._order_save(stay, "blocks", first, request.block_hashes[first : stay.saved], pages)
+        if end > first and (pages := self._groups.pages(self._pages(stay), first, end)):
+            stay.saved = first + len(pages) // self._groups.width
+            self._order_save(stay, "blocks", first, keys[first : stay.saved], pages)
         for blocks, (kinds, pages) in checkpoints.items():
             for kind in kinds:
-                keys = self._groups.checkpoint_keys(request.block_hashes, blocks)
-                self._order_save(stay, kind, blocks, keys, pages)
+                self._order_save(stay, kind, blocks, self._groups.checkpoint_keys(keys, blocks), pages)
             if "latest checkpoint" in kinds:
                 # It replaces any later blocks that the session had.
                 stay.saved = min(stay.saved, blocks)
@@ -437,12 +476,12 @@ class Scheduler:
         if not request.session_id:
             lasting.add(prompt_end)
         for blocks in sorted(place for place in {prompt_end, *lasting} if stay.checkpointed < place <= end):
-            stay.checkpointed, table = blocks, self._pages(stay)
+            stay.checkpointed, table, reach = blocks, self._pages(stay), self._groups.reach
             places = self._groups.checkpoint(blocks)
             pages = [page for group, at in places.items() for page in table[group][at.start : at.stop]]
-            ends = [(at + 1) * size for positions in places.values() for at in positions]
+            ends = [(at + 1) * reach[group].page_tokens for group in places for at in places[group]]
             # A state changes in place. Only one that vLLM has cached under this very prefix stays as it is.
-            if [page.block_hash_num_tokens for page in pages] == ends:
+            if pages and [page.block_hash_num_tokens for page in pages] == ends:
                 kinds: list[SaveKind] = ["checkpoint"] if blocks in lasting else []
                 if request.session_id and blocks >= prompt_end:
                     kinds.append("latest checkpoint")

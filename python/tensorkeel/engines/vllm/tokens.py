@@ -19,6 +19,7 @@ import msgspec
 import tensorkeel as tk
 from tensorkeel.engines import tenants
 from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.vllm.groups import Groups
 
 # Of 2 MiB each, these are 512 GiB of blocks. Older ones are looked up again.
 _MAX_REMEMBERED = 1 << 18
@@ -45,8 +46,9 @@ class Record(NamedTuple):
 class Tokens:
     """Finds the `Record` of each key that is wanted. Only `begin` and `end` may come from another thread."""
 
-    def __init__(self, layer: Layer, namespace: str, block_tokens: int) -> None:
-        self._layer, self._namespace, self._block_tokens = layer, f"tokens/{namespace}", block_tokens
+    def __init__(self, layer: Layer, namespace: str, groups: Groups) -> None:
+        self._layer, self._namespace = layer, f"tokens/{namespace}"
+        self._block_tokens, self._keys = groups.block_tokens, groups.keys
         self._namespace_of_blocks = namespace
         self._records: OrderedDict[bytes, Record] = OrderedDict()
         self._running: dict[str, Any] = {}
@@ -100,7 +102,7 @@ class Tokens:
 
     def _learn(self, request: Any, first: int) -> int:
         first = max(first, self._first_recorded(request))
-        keys = request.block_hashes[first:]
+        keys = self._keys(request)[first:]
         for position, key in enumerate(keys, first):
             if key not in self._records:
                 self._remember(key, self._record(request, position))
@@ -118,7 +120,7 @@ class Tokens:
             return Record(position, None, b"", None)
         start, lora = position * self._block_tokens, request.lora_request
         tokens = array("I", request.all_token_ids[start : start + self._block_tokens])
-        parent = request.block_hashes[position - 1] if position else None
+        parent = self._keys(request)[position - 1] if position else None
         return Record(position, parent, tokens.tobytes(), lora.name if lora else None)
 
     def _remember(self, key: bytes, record: Record) -> None:
@@ -131,7 +133,7 @@ class Tokens:
 
     def _save(self, request: Any) -> bool:
         start = self._first_recorded(request)
-        keys = request.block_hashes[start:]
+        keys = self._keys(request)[start:]
         session = (self._namespace_of_blocks, request.session_id) if request.session_id else None
 
         def save(cache: tk.Cache) -> bool:

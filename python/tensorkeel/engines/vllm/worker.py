@@ -194,8 +194,9 @@ class Worker:
         succeeded, share = False, (0, 1) if load.is_retry else self._peers.share
         try:
             loaded, places, versions = 0, 0, hashlib.sha256()
-            for blocks in held.batches(load.first, load.first + len(load.pages)):
-                pages = load.pages[loaded : loaded + len(blocks)]
+            width = self._groups.width
+            for blocks in held.batches(load.first, load.first + len(load.pages) // width):
+                pages = load.pages[loaded * width : (loaded + len(blocks)) * width]
                 self._pages.load(self._groups.full, blocks, pages, after, share)
                 loaded, places = loaded + len(blocks), (places + tk.places(blocks)) % 2**64
                 if self._peers.replicas:
