@@ -23,9 +23,6 @@ KIB, MIB = 1 << 10, 1 << 20
 # The scripts are their nodes' operators.
 os.environ["TENSORKEEL_ADMIN_OWN_USER"] = "true"
 
-# Scenes drain and drop, also on the nodes that they start by hand.
-os.environ["TENSORKEEL_ADMIN_OWN_USER"] = "true"
-
 
 class NoScene(Exception):
     """The steps before the one under test did not go as they should."""
