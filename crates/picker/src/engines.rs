@@ -232,6 +232,33 @@ vllm:num_requests_waiting_by_reason{reason="capacity"} 4
     }
 
     #[tokio::test]
+    async fn an_adapter_s_requests_go_only_to_the_engine_that_lists_it() -> io::Result<()> {
+        let engines = [TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?];
+        let (plain, tuned) = (engines[0].local_addr()?, engines[1].local_addr()?);
+        let (file, pool) = (tempfile::NamedTempFile::new()?, Arc::new(Mutex::new(Pool::new(false))));
+        std::fs::write(&file, format!("{plain} a\n{tuned} b\n"))?;
+        let serve = async |engine: &TcpListener, cards: &str| loop {
+            let (mut socket, _) = engine.accept().await?;
+            assert!(socket.read(&mut [0; 4096]).await? > 0);
+            socket.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{{\"data\": [{cards}]}}").as_bytes()).await?;
+        };
+        let mut request = Request::default();
+        request.read_body(br#"{"model": "tuned"}"#);
+        let picks = async {
+            while pool.lock().pick(Instant::now(), &request, &[]).engines != [tuned] {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+
+        tokio::select! {
+            never = follow(file.path(), pool.clone())? => never,
+            never = serve(&engines[0], r#"{"id": "m"}"#) => never,
+            never = serve(&engines[1], r#"{"id": "m"}, {"id": "tuned", "parent": "m"}"#) => never,
+            outcome = tokio::time::timeout(Duration::from_secs(60), picks) => Ok(outcome?),
+        }
+    }
+
+    #[tokio::test]
     async fn a_page_of_metrics_that_does_not_end_is_cut_short() -> io::Result<()> {
         let (engine, file) = (TcpListener::bind("127.0.0.1:0").await?, tempfile::NamedTempFile::new()?);
         std::fs::write(&file, format!("{} home\n", engine.local_addr()?))?;
