@@ -35,6 +35,7 @@ from tensorkeel.engines import (
     sglang_pages,
     sglang_plugin,
     sglang_tenants,
+    sglang_traces,
     sglang_updates,
     sglang_variations,
 )
@@ -237,7 +238,10 @@ class TensorkeelStorage(HiCacheStorage):
         namespace = sglang_tenants.own(self._namespace_in_use())
         if namespace is None:
             return None
-        return self._layer.attempt(namespace, lambda cache: call(sglang_operations.within(cache)))
+        sglang_plugin.process.note_node(self._layer.arena is not None)
+        return self._layer.attempt(
+            namespace, lambda it: call(sglang_operations.within(sglang_traces.traced(it)))
+        )
 
     def _put(self, call: Callable[[tk.Cache], T]) -> T | None:
         namespace = sglang_tenants.own(self._namespace_in_use())
@@ -321,14 +325,21 @@ class TensorkeelStorage(HiCacheStorage):
         operation.done += len(pages)
 
         def fill(cache: tk.Cache) -> int:
-            operation.blocks = operation.blocks or self._blocks(cache, operation, ends)
+            operation.blocks = operation.blocks or self._blocks(
+                cache, operation.earlier, operation.pages, ends
+            )
             return sglang_pages.fill(places, operation.blocks)
 
         return (self._attempt(fill) or 0) // len(ends)
 
-    def _blocks(self, cache: tk.Cache, operation: Operation, ends: list[str]) -> Iterator[tk.Block]:
-        """Those of all its pages. It names the earlier ones last, since that fetches them too."""
-        wanted, given = _keys(operation.pages, ends), 0
+    def _blocks(
+        self, cache: tk.Cache, earlier: list[str], pages: list[str], ends: list[str]
+    ) -> Iterator[tk.Block]:
+        """Those of all ``pages``. It names the ``earlier`` ones last, since that fetches them too.
+
+        It must not refer to the operation that holds it, or its pin would last until a garbage collection.
+        """
+        wanted, given = _keys(pages, ends), 0
 
         def stream(keys: list[bytes], skipped: int = 0) -> Iterator[tk.Block]:
             nonlocal given
@@ -340,8 +351,8 @@ class TensorkeelStorage(HiCacheStorage):
 
         while (before := given) < len(wanted):
             yield from stream(wanted[given:])
-            if given == before and (skipped := len(operation.earlier) * len(ends) + given):
-                yield from stream(_keys(operation.earlier, ends) + wanted, skipped)
+            if given == before and (skipped := len(earlier) * len(ends) + given):
+                yield from stream(_keys(earlier, ends) + wanted, skipped)
             if given == before:
                 return
 

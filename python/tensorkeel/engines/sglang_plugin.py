@@ -9,7 +9,7 @@ from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
-from tensorkeel.engines import identity, sglang_operations, sglang_tenants
+from tensorkeel.engines import identity, sglang_operations, sglang_tenants, sglang_traces
 
 if TYPE_CHECKING:
     from tensorkeel.engines.sglang_updates import Updates
@@ -34,6 +34,8 @@ class Process:
     is_unnamed: bool = False
     """Whether its files have changed, so that no namespace could be derived."""
     has_backend: bool = False
+    has_node: bool = True
+    """Whether its node has answered at the last lookup."""
     has_read_checkout: bool = False
     loading: Any = None
     """The `ModelConfig` of the model that is being loaded."""
@@ -41,6 +43,12 @@ class Process:
     """Whether all ranks are about to open the model's next weights."""
     is_refilling: bool = False
     """Whether all have opened them, and are about to fill the model with them."""
+
+    def note_node(self, answers: bool) -> None:
+        """Sets `has_node`."""
+        if self.has_node != answers:
+            self.has_node = answers
+            self.show_sharing()
 
     def show_sharing(self) -> None:
         """Brings the gauge up to date."""
@@ -81,6 +89,7 @@ def register() -> None:
     HookRegistry.register(f"{loader}.load_weights_only", _around_filling, HookType.AROUND)
     sglang_operations.register()
     sglang_tenants.register()
+    sglang_traces.register()
 
 
 def config_file(model: Any) -> str:

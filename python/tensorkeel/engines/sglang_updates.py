@@ -47,7 +47,7 @@ class Updates:
             # Only now, since it reads on its import where SGLang gathers the metrics of its processes.
             from prometheus_client import Gauge
 
-            text = "1 if the engine's weights let it use the shared cache, and 0 if they are unknown."
+            text = "1 if the engine uses the shared cache, and 0 with unknown weights or no node."
             self._gauge = Gauge("sglang:tensorkeel_sharing", text, multiprocess_mode="livemin")
             self.show()
 
@@ -62,7 +62,8 @@ class Updates:
         """Sets the gauge."""
         if self._gauge:
             process = sglang_plugin.process
-            self._gauge.set(bool(self._shared) and not process.has_left and not process.is_unnamed)
+            is_kept_out = process.has_left or process.is_unnamed or not process.has_node
+            self._gauge.set(bool(self._shared) and not is_kept_out)
 
     def foreign_code(self) -> str | None:
         """See `identity.foreign`."""
