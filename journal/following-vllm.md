@@ -19,8 +19,8 @@ Later releases are tested as their Python over the kernels of 0.32, with Triton'
 Of vLLM's functions we replaced 29, and then 18. A plain server for text had 22 of them, and has 7. Gone are the wrappers of both kinds of step, of adding a request, of resuming, of adapters and versions,
 of the warm-up, of a reload's end, and of three of `MultiConnector`'s methods, two of which 0.32 still needs. The rest have no public counterpart in 0.36: it tells a connector neither of `collective_rpc`, nor of a reset before it refuses that, nor how a picture was named.
 
-Now it is 16, against a goal of 14. The workers' greetings go by `collective_rpc`, so 0.32's `MultiConnector` is left alone. Pictures' names are noted where they are hashed, in one place instead of two.
-One was added, [for the gap between tokens](lookups-between-steps.md#from-the-thread-that-reads-requests). Two more would go if prompts with embeddings shared nothing and `MultiConnector` were refused, and no user would gain by that.
+Now it is 17, against a goal of 14. The workers' greetings go by `collective_rpc`, so 0.32's `MultiConnector` is left alone. Noting pictures' names in `hash_kwargs` saved one more on 0.32, and lost all their hits on 0.36, which hashes elsewhere. It was taken back.
+One was added, [for the gap between tokens](lookups-between-steps.md#from-the-thread-that-reads-requests). Five would go if prompts with embeddings shared nothing and `MultiConnector` were refused, and no user would gain by that.
 
 What 0.36 offers:
 

@@ -25,6 +25,8 @@ A block is as long as vLLM's scheduler makes it, and has several pages where a g
 
 **The first test of V4 passed and showed nothing.** With vLLM's dummy weights every token is equally likely, and another prompt's blocks gave the same answer. The control found that.
 
+With Granite and `--prefix-match-unit 16`, our hits end on whole blocks and gave the cold run's log probabilities to three digits. vLLM's own finer hits did not, on the CPU. That was one run by hand.
+
 vLLM alone can have one block more of Llama 4 than we do: it also keeps the chunk's pages that the answer has filled.
 
 ## Left

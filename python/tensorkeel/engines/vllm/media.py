@@ -58,6 +58,7 @@ def install() -> None:
     """Call it in the server's process."""
     from vllm.multimodal.hasher import MultiModalHasher
     from vllm.renderers.base import BaseRenderer
+    from vllm.renderers.hf import HfRenderer
     from vllm.v1.engine.input_processor import InputProcessor
 
     uuids, hashes = _Names(), _Names()
@@ -84,8 +85,19 @@ def install() -> None:
                     taken[modality][index] = name_of(renderer.model_config, modality, uuid, item)
         return taken
 
-    def hash_and_note(find_hash: Call, *arguments: Any, **options: Any) -> str:
-        return hashes.note(name := find_hash(*arguments, **options), name)
+    def process_and_note(process: Call, *arguments: Any, **options: Any) -> Any:
+        inputs = process(*arguments, **options)
+        for names in inputs["mm_hashes"].values():
+            for name in names:
+                hashes.note(name, name)
+        return inputs
+
+    def add_and_note(
+        add_embeddings: Call, renderer: Any, engine_input: Any, *arguments: Any, **options: Any
+    ) -> None:
+        add_embeddings(renderer, engine_input, *arguments, **options)
+        for name in engine_input["mm_hashes"]["prompt_embeds"]:
+            hashes.note(name, name)
 
     def identify_if_noted(identify: Call, processor: Any, name: str, lora: Any) -> Any:
         # A client may also send what it has processed and hashed itself.
@@ -93,7 +105,8 @@ def install() -> None:
         return identify(processor, hashes.meaning_of(name) if is_ours else name, lora)
 
     replace(BaseRenderer, "_process_mm_uuids", replace_uuids)
-    replace(MultiModalHasher, "hash_kwargs", hash_and_note)
+    replace(BaseRenderer, "_process_multimodal", process_and_note)
+    replace(HfRenderer, "_apply_prompt_embeds_to_engine_input", add_and_note)
     replace(InputProcessor, "_get_mm_identifier", identify_if_noted)
     os.environ[_VARIABLE] = "1"
 
