@@ -29,6 +29,8 @@ The plugin already knew where each operation begins and ends. It now hands the b
 `layer_first` makes 12,000 views under the GIL. Gathering all 128 pages of a call before storing them took 2.3 s, mostly in fresh memory. Reusing 128 MiB takes 0.7.
 8,192 pages take as long with the earlier keys as without them.
 
+A million tokens hit whole from another host, in tiny pages: 16,384 of 160 stretches each, and 262,144 of two. The second missed at first, since 262,144 of our keys exceed a call's 16 MiB.
+
 ## Left
 
 - Windows and states are not part of a session.

@@ -52,8 +52,8 @@ logger = logging.getLogger("tensorkeel")
 # Where a page's bytes are, or are to go: one or more flat tensors of uint8.
 Page = Sequence[torch.Tensor]
 
-# The most that the node takes.
-_MAX_CALL_KEYS = 1 << 18
+# The node takes 16 MiB of keys in a call, and ours have up to about 130 bytes.
+_MAX_CALL_KEYS = 100_000
 # The others take their weights from somewhere else than the model's folder, or may.
 _FORMATS_FROM_THE_FOLDER = frozenset(
     {"auto", "mistral", "pt", "npcache", "safetensors", "fastsafetensors", "instanttensor", "gguf", "layered"}
