@@ -22,7 +22,7 @@ impl Cards {
         let names = config.rdma.as_ref()?;
         let rdma = match config.encrypts_payloads() {
             true => Err("payloads are encrypted".into()),
-            false => Rdma::open(names).map_err(|error| error.to_string()),
+            false => Rdma::open_in_class(names, config.rdma_traffic_class).map_err(|error| error.to_string()),
         };
         let cards = Self { rdma: rdma.clone().ok(), problem: OnceLock::new() };
         rdma.err().into_iter().for_each(|reason| cards.note(format!("all payloads go over TCP: {reason}")));

@@ -60,6 +60,11 @@ impl Shaper {
         self.piece_bytes
     }
 
+    /// The same, where a booking costs a round trip. It is more only on a fast link, and never over half the burst.
+    pub fn large_piece_bytes(&self) -> usize {
+        self.bytes_per_s().map_or(usize::MAX, |rate| (burst_bytes(rate) / 2) as usize)
+    }
+
     /// How many bytes have ever been given precedence.
     pub fn turn_bytes(&self) -> u64 {
         self.wire.as_ref().map_or(0, |wire| wire.lock().turn_bytes)
@@ -149,7 +154,7 @@ enum Booking {
 
 impl Wire {
     fn new(bytes_per_s: u64, now: Instant) -> Self {
-        let burst_bytes = ((bytes_per_s as f64 * BURST_TIME.as_secs_f64()) as u64).max(MIN_BURST_BYTES);
+        let burst_bytes = burst_bytes(bytes_per_s);
         let piece_bytes = (burst_bytes / 2).min(MAX_PIECE_BYTES);
         Self {
             bytes_per_s,
@@ -232,6 +237,10 @@ impl Wire {
     fn time_of(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64)
     }
+}
+
+fn burst_bytes(bytes_per_s: u64) -> u64 {
+    ((bytes_per_s as f64 * BURST_TIME.as_secs_f64()) as u64).max(MIN_BURST_BYTES)
 }
 
 fn sleep_until(time: Instant) {

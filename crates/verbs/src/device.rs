@@ -1,17 +1,19 @@
 //! Finds and opens the machine's RDMA devices.
 
 use std::ffi::CStr;
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
 use crate::registration::Keys;
-use crate::sys::{self, IBV_TRANSPORT_IB, Owned, Verbs, ibv_context, ibv_device, ibv_pd};
+use crate::sys::{self, IBV_TRANSPORT_IB, Owned, Verbs, ibv_context, ibv_device, ibv_device_attr, ibv_pd};
 
 /// An open device, with one protection domain.
 pub struct Device {
     name: String,
     pub(crate) verbs: &'static Verbs,
     pub(crate) keys: Keys,
+    /// The most that it accepts in one registration.
+    pub(crate) max_region_bytes: usize,
     // Dropped in this order.
     pub(crate) domain: Owned<ibv_pd>,
     pub(crate) context: Owned<ibv_context>,
@@ -61,9 +63,12 @@ impl Device {
                 return Err(io::Error::other("it is neither InfiniBand nor RoCE"));
             }
             let context = Owned::new("open it", (verbs.ibv_open_device)(device), verbs.ibv_close_device)?;
+            let mut attributes: ibv_device_attr = mem::zeroed();
+            sys::check("query it", (verbs.ibv_query_device)(context.as_ptr(), &mut attributes))?;
+            let max_region_bytes = attributes.max_mr_size as usize;
             let domain = (verbs.ibv_alloc_pd)(context.as_ptr());
             let domain = Owned::new("allocate a protection domain", domain, verbs.ibv_dealloc_pd)?;
-            Ok(Self { name, verbs, keys: Keys::default(), domain, context })
+            Ok(Self { name, verbs, keys: Keys::default(), max_region_bytes, domain, context })
         }
     }
 

@@ -14,5 +14,5 @@ mod sys;
 
 pub use device::Device;
 pub use port::{Address, Network, Port};
-pub use queue_pair::{End, QueuePair, Wait};
+pub use queue_pair::{End, MAX_MESSAGES, QueuePair, Wait};
 pub use registration::{Buffer, Registration};

@@ -29,11 +29,23 @@ pub struct Buffer {
 }
 
 impl Device {
-    /// Registers `addresses`, which faults them in and locks them.
+    /// Registers `addresses` in as few parts as the card accepts, which faults them in and locks them.
     ///
     /// # Safety
     /// They must stay mapped to the same pages until the result is dropped, and overlap no other registration.
-    pub unsafe fn register(self: &Arc<Self>, addresses: Range<usize>) -> io::Result<Registration> {
+    pub unsafe fn register(self: &Arc<Self>, addresses: Range<usize>) -> io::Result<Vec<Registration>> {
+        // A power of two, so that no part ends within a page.
+        let (most, end) = (1 << self.max_region_bytes.max(1).ilog2(), addresses.end);
+        // SAFETY: the caller vouches for the range.
+        addresses
+            .step_by(most)
+            .map(|at| unsafe { self.register_part(at..end.min(at.saturating_add(most))) })
+            .collect()
+    }
+
+    /// # Safety
+    /// As for [`Self::register`].
+    unsafe fn register_part(self: &Arc<Self>, addresses: Range<usize>) -> io::Result<Registration> {
         let (start, len) = (ptr::with_exposed_provenance_mut(addresses.start), addresses.len());
         // Nothing reads a payload before its completion, so the card may write its bytes in any order.
         let access = IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_RELAXED_ORDERING;
@@ -54,9 +66,11 @@ impl Device {
         Ok(Registration { start: addresses.start, region: Some(region), device: self.clone() })
     }
 
-    /// Whether all of `bytes` are registered, so that they can be posted.
-    pub fn is_registered(&self, bytes: &[u8]) -> bool {
-        self.describe(bytes).is_ok()
+    /// How many of the first of `bytes` lie in one registration, and so can be one message.
+    pub fn registered_bytes(&self, bytes: &[u8]) -> usize {
+        let start = bytes.as_ptr().addr();
+        let end = self.keys.read().range(..=start).next_back().map_or(0, |(_, (end, _))| *end);
+        end.saturating_sub(start).min(bytes.len())
     }
 
     pub(crate) fn describe(&self, bytes: *const [u8]) -> io::Result<ibv_sge> {
@@ -89,7 +103,7 @@ impl Buffer {
         let mut bytes = MmapMut::map_anon(len)?;
         let start = bytes.as_mut_ptr().expose_provenance();
         // SAFETY: the mapping is new, and is dropped after the registration.
-        Ok(Self { _registration: unsafe { device.register(start..start + len) }?, bytes })
+        Ok(Self { _registration: unsafe { device.register_part(start..start + len) }?, bytes })
     }
 }
 

@@ -63,6 +63,8 @@ constants! {
     IBV_QPS_RTR = 2;
     IBV_QPS_RTS = 3;
     IBV_WR_SEND = 2;
+    IBV_SEND_SIGNALED = 2;
+    IBV_SEND_SOLICITED = 4;
     IBV_WC_SUCCESS = 0;
     IBV_QP_STATE = 1;
     IBV_QP_ACCESS_FLAGS = 1 << 3;
@@ -90,7 +92,8 @@ pub(crate) type ibv_cq = c_void;
 
 structures! {
     ibv_device { _ops: [usize; 2], _node_type: c_int, transport_type: u32, name: [c_char; 64] }
-    ibv_context { _device: usize, ops: ibv_context_ops }
+    ibv_context { _device: usize, ops: ibv_context_ops, _cmd_fd: c_int, _async_fd: c_int, num_comp_vectors: c_int }
+    ibv_device_attr { _first: [u64; 10], max_mr_size: u64, _rest: [u64; 18] }
     ibv_context_ops {
         _first: [usize; 11],
         poll_cq: unsafe extern "C" fn(*mut ibv_cq, c_int, *mut ibv_wc) -> c_int,
@@ -98,6 +101,7 @@ structures! {
         _second: [usize; 12],
         post_send: unsafe extern "C" fn(*mut ibv_qp, *mut ibv_send_wr, *mut *mut ibv_send_wr) -> c_int,
         post_recv: unsafe extern "C" fn(*mut ibv_qp, *mut ibv_recv_wr, *mut *mut ibv_recv_wr) -> c_int,
+        _third: [usize; 5],
     }
     ibv_mr { _first: [usize; 4], _handle: u32, lkey: u32, rkey: u32 }
     ibv_comp_channel { _context: usize, fd: c_int }
@@ -112,7 +116,7 @@ structures! {
         _context: usize, send_cq: *mut ibv_cq, recv_cq: *mut ibv_cq, _srq: usize, cap: ibv_qp_cap, qp_type: u32,
         sq_sig_all: c_int,
     }
-    ibv_global_route { dgid: ibv_gid, _flow_label: u32, sgid_index: u8, hop_limit: u8, _traffic_class: u8 }
+    ibv_global_route { dgid: ibv_gid, _flow_label: u32, sgid_index: u8, hop_limit: u8, traffic_class: u8 }
     ibv_ah_attr { grh: ibv_global_route, dlid: u16, _first: [u8; 3], is_global: u8, port_num: u8 }
     ibv_qp_attr {
         qp_state: u32, _cur_qp_state: u32, path_mtu: u32, _first: [u32; 2], rq_psn: u32, sq_psn: u32,
@@ -123,10 +127,10 @@ structures! {
     }
     ibv_sge { addr: u64, length: u32, lkey: u32 }
     ibv_send_wr {
-        _wr_id: u64, _next: usize, sg_list: *mut ibv_sge, num_sge: c_int, opcode: u32, _first: [u32; 2], wr: [u64; 4],
-        _rest: [u64; 7],
+        _wr_id: u64, next: *mut ibv_send_wr, sg_list: *mut ibv_sge, num_sge: c_int, opcode: u32, send_flags: u32,
+        _imm_data: u32, wr: [u64; 4], _rest: [u64; 7],
     }
-    ibv_recv_wr { _wr_id: u64, _next: usize, sg_list: *mut ibv_sge, num_sge: c_int }
+    ibv_recv_wr { _wr_id: u64, next: *mut ibv_recv_wr, sg_list: *mut ibv_sge, num_sge: c_int }
     ibv_wc { _wr_id: u64, status: u32, _first: [u32; 2], byte_len: u32, _rest: [u32; 6] }
 }
 
@@ -135,6 +139,7 @@ functions! {
     fn ibv_free_device_list(*mut *mut ibv_device);
     fn ibv_open_device(*mut ibv_device) -> *mut ibv_context;
     fn ibv_close_device(*mut ibv_context) -> c_int;
+    fn ibv_query_device(*mut ibv_context, *mut ibv_device_attr) -> c_int;
     fn ibv_query_port(*mut ibv_context, u8, *mut ibv_port_attr) -> c_int;
     fn _ibv_query_gid_table(*mut ibv_context, *mut ibv_gid_entry, usize, u32, usize) -> isize;
     fn ibv_alloc_pd(*mut ibv_context) -> *mut ibv_pd;
@@ -235,6 +240,7 @@ mod tests {
         let offsets = named.map(|(name, field, at)| format!("offsetof(struct {name}, {field}) == {at}"));
         let constants = CONSTANTS.iter().map(|(name, value)| format!("{name} == {value}"));
         let allocated_here = sizes![
+            ibv_device_attr,
             ibv_port_attr,
             ibv_gid_entry,
             ibv_qp_init_attr,

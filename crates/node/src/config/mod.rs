@@ -82,6 +82,8 @@ pub struct Config {
     pub packing: Packing,
     /// The RDMA devices to use, if any. An empty list means all.
     pub rdma: Option<Vec<String>>,
+    /// What RoCE's packets have in that field of their IP header.
+    pub rdma_traffic_class: u8,
     /// The limit on what it fetches as a standby. Without one it neither is a standby nor has any.
     pub spare_bytes_per_s: Option<u64>,
     /// The same, for a node that turns out to have no drive that it can open.

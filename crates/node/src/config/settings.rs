@@ -140,6 +140,10 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_RDMA", value_name = "DEVICES")]
     #[arg(num_args = 0..=1, default_missing_value = "auto")]
     pub rdma: Option<String>,
+    /// The traffic class of RoCE's packets, from 0 to 255: four times the DSCP of the lossless queue, plus 2 for ECN [default: 0]
+    #[arg(help_heading = "The network")]
+    #[arg(long, env = "TENSORKEEL_RDMA_TRAFFIC_CLASS", value_name = "NUMBER")]
+    pub rdma_traffic_class: Option<String>,
 
     // Off by default on a node with working drives, whose stripes already cover a crash. Without drives,
     // standbys cut the `miss_ratio` of `failover` from 0.00095 to 0.00049-0.00079, and do nothing for the
@@ -482,6 +486,10 @@ impl Settings {
             .unwrap_or_else(Config::default_processors),
             packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
             rdma: setting!(rdma, "off, auto, or names such as mlx5_0,mlx5_1", devices).flatten(),
+            rdma_traffic_class: setting!(rdma_traffic_class, "a whole number from 0 to 255", |text| text
+                .parse()
+                .ok())
+            .unwrap_or(0),
             spare_bytes_per_s: has_spares.unwrap_or(!has_disk).then_some(spare_rate),
             driveless_spare_bytes_per_s: has_spares.unwrap_or(true).then_some(spare_rate),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)

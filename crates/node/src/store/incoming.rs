@@ -1,13 +1,13 @@
 //! A chunk on its way into the arena, from whichever tier. Nothing is sealed before it has been verified.
 
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use tensorkeel_core::{
     BlockInfo, ChunkId, ChunkRef, LeafHasher, Leaves, Namespace, Version, fits_a_manifest,
 };
-use tensorkeel_memory::{Chunk, copy_and_hash};
+use tensorkeel_memory::{Chunk, Draft, copy_and_hash};
 
 use super::partial::Partial;
 use super::{Allowance, Memory, Need};
@@ -120,18 +120,28 @@ impl IncomingChunk {
         Ok(self.seal_if(intact))
     }
 
-    /// Takes the bytes from `read`, which fills each block where it is to stay.
+    /// Takes the bytes from `read`, which fills blocks where they are to stay: as many at a time as make `step_bytes`.
     pub(super) fn fill_in_place(
         self,
-        mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
+        step_bytes: usize,
+        mut read: impl FnMut(&mut [IoSliceMut]) -> io::Result<()>,
     ) -> io::Result<Outcome> {
-        let (namespace, mut intact) = (self.namespace.digest(), true);
-        for (index, BlockInfo { key, len, .. }) in self.partial.blocks.iter().enumerate() {
-            let read_and_hash =
-                |place: &mut [u8]| read(place).map(|()| Leaves::of(namespace, key.as_bytes(), place));
-            intact &= self.is_intact(index, self.partial.write_slowly(index, read_and_hash)?);
+        let (namespace, mut intact, mut index) = (self.namespace.digest(), true, 0);
+        for step in self.partial.blocks.chunks(step_bytes.div_ceil(self.bytes() / self.partial.blocks.len()))
+        {
+            let read_and_hash = |draft: &mut Draft| {
+                read(&mut Vec::from_iter(draft.blocks_mut().take(step.len()).map(IoSliceMut::new)))?;
+                let found = step.iter().zip(draft.blocks_mut());
+                io::Result::Ok(Vec::from_iter(
+                    found.map(|(it, data)| Leaves::of(namespace, it.key.as_bytes(), data)),
+                ))
+            };
+            for found in self.partial.write_slowly(index, read_and_hash)? {
+                intact &= self.is_intact(index, found);
+                index += 1;
+            }
             if intact {
-                self.partial.publish(*len as usize);
+                self.partial.publish(step.iter().map(|block| block.len as usize).sum());
             }
         }
         Ok(self.seal_if(intact))

@@ -43,13 +43,13 @@ impl Partial {
         self.with_draft(|draft| write(draft.block_mut(block)))
     }
 
-    /// The same for a `write` that may block. Readers go on meanwhile, since they need only the blocks before it.
-    pub(super) fn write_slowly<T>(&self, block: usize, write: impl FnOnce(&mut [u8]) -> T) -> T {
+    /// Lends `write`, which may block, the blocks from this one on. Readers go on meanwhile, since they need only those before.
+    pub(super) fn write_slowly<T>(&self, block: usize, write: impl FnOnce(&mut Draft) -> T) -> T {
         let mut rest = self.with_draft(|draft| {
             let front = draft.take_front(block);
             std::mem::replace(draft, front)
         });
-        let written = write(rest.block_mut(0));
+        let written = write(&mut rest);
         self.with_draft(|draft| draft.append(rest));
         written
     }

@@ -25,6 +25,7 @@ const PORTS_MAX_AGE: Duration = Duration::from_secs(1);
 /// A node's RDMA devices.
 pub struct Rdma {
     devices: Vec<Arc<Device>>,
+    pub(crate) traffic_class: u8,
     ports: RwLock<(Instant, Arc<[Port]>)>,
     paths: Mutex<Paths>,
     arenas: Mutex<Vec<Registered>>,
@@ -35,7 +36,7 @@ pub struct Rdma {
 
 struct Registered {
     // Dropped in this order.
-    registration: Registration,
+    parts: Vec<Registration>,
     _owner: Arc<dyn Any + Send + Sync>,
 }
 
@@ -57,10 +58,16 @@ pub struct RdmaFigures {
 impl Rdma {
     /// Opens the devices with these `names`, or all if none is given. The error says why there is none to use.
     pub fn open(names: &[String]) -> io::Result<Arc<Self>> {
+        Self::open_in_class(names, 0)
+    }
+
+    /// The same, for packets that have this `traffic_class` in their IP header.
+    pub fn open_in_class(names: &[String], traffic_class: u8) -> io::Result<Arc<Self>> {
         let devices = Device::open_all(names)?;
         Ok(Arc::new(Self {
             ports: RwLock::new((Instant::now(), active_ports(&devices))),
             devices,
+            traffic_class,
             paths: Mutex::default(),
             arenas: Mutex::default(),
             sent_bytes: 0.into(),
@@ -79,15 +86,15 @@ impl Rdma {
         let owner = Arc::new(owner);
         for device in &self.devices {
             // SAFETY: the owner is dropped after the registration.
-            let registration = unsafe { device.register(addresses.clone()) }?;
-            self.arenas.lock().push(Registered { registration, _owner: owner.clone() });
+            let parts = unsafe { device.register(addresses.clone()) }?;
+            self.arenas.lock().push(Registered { parts, _owner: owner.clone() });
         }
         Ok(())
     }
 
     /// Injects a fault: the cards forget the keys of all that [`Self::register`] was given.
     pub fn make_keys_stale(&self) {
-        self.arenas.lock().iter_mut().for_each(|arena| arena.registration.make_stale());
+        self.arenas.lock().iter_mut().flat_map(|arena| &mut arena.parts).for_each(Registration::make_stale);
     }
 
     /// It asks no card, so any thread may call it.

@@ -1,7 +1,7 @@
 //! One blocking connection, subject to the link's rate and to the injected partition.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::io::{self, IoSlice, Read, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -258,14 +258,20 @@ impl Stream {
 
     /// Reads at least one byte. The end of the stream is `UnexpectedEof`.
     pub fn read(&mut self, buffer: &mut [u8], urgency: Urgency) -> io::Result<usize> {
+        self.read_vectored(&mut [IoSliceMut::new(buffer)], urgency)
+    }
+
+    /// The same, into at least one of `places`. Only RDMA goes beyond the first, which saves it round trips.
+    pub fn read_vectored(&mut self, places: &mut [IoSliceMut], urgency: Urgency) -> io::Result<usize> {
         if self.stage != Stage::Greeted {
             self.take_answer(urgency)?;
         }
         if let Some(mut framed) = self.framed.take() {
-            let outcome = framed.read(self, buffer, urgency);
+            let outcome = framed.read(self, places, urgency);
             self.framed = Some(framed);
             return outcome;
         }
+        let buffer = &mut *places[0];
         let len = buffer.len().min(self.rail.inbound.piece_bytes());
         let outcome = self.await_progress(|mut socket| match self.cipher() {
             Some(cipher) => cipher.borrow_mut().read(socket, &mut buffer[..len]),

@@ -1,4 +1,4 @@
-//! One end of a reliable connection, with one operation at a time.
+//! One end of a reliable connection, with one operation at a time. That is a batch of messages, and wakes each end once.
 //!
 //! An operation takes the queue pair by value and gives it back only if it has completed. On every other way out,
 //! a panic included, the queue pair is destroyed before the borrow of the bytes ends. The kernel returns from that
@@ -26,6 +26,9 @@ const HOP_LIMIT: u8 = 64;
 /// Sequence numbers have 24 bits.
 const SEQUENCES: u32 = 1 << 24;
 const PROBE_BYTES: usize = 64 << 10;
+
+/// The most in one batch.
+pub const MAX_MESSAGES: usize = 128;
 
 /// A queue pair with a completion queue of its own.
 pub struct QueuePair {
@@ -65,20 +68,23 @@ impl QueuePair {
         let this = unsafe {
             let channel = (verbs.ibv_create_comp_channel)(context);
             let channel = Owned::new("make a completion channel", channel, verbs.ibv_destroy_comp_channel)?;
-            let completions = (verbs.ibv_create_cq)(context, 2, ptr::null_mut(), channel.as_ptr(), 0);
+            // Each vector interrupts one processor.
+            let vector = rand::random_range(0..(*context).num_comp_vectors.max(1));
+            let completions =
+                (verbs.ibv_create_cq)(context, MAX_MESSAGES as _, ptr::null_mut(), channel.as_ptr(), vector);
             let completions = Owned::new("make a completion queue", completions, verbs.ibv_destroy_cq)?;
             let mut attributes = ibv_qp_init_attr {
                 send_cq: completions.as_ptr(),
                 recv_cq: completions.as_ptr(),
                 cap: ibv_qp_cap {
-                    max_send_wr: 1,
-                    max_recv_wr: 1,
+                    max_send_wr: MAX_MESSAGES as u32,
+                    max_recv_wr: MAX_MESSAGES as u32,
                     max_send_sge: 1,
                     max_recv_sge: 1,
                     ..mem::zeroed()
                 },
                 qp_type: IBV_QPT_RC,
-                sq_sig_all: 1,
+                sq_sig_all: 0,
                 ..mem::zeroed()
             };
             let pair = (verbs.ibv_create_qp)(port.device.domain.as_ptr(), &mut attributes);
@@ -106,7 +112,9 @@ impl QueuePair {
     }
 
     /// Gets ready to talk to `other`, which must do the same before anything is sent.
-    pub fn connect(self, other: &End) -> io::Result<Self> {
+    ///
+    /// Its packets have this `traffic_class`, if they have a global route header, as those of RoCE do.
+    pub fn connect(self, other: &End, traffic_class: u8) -> io::Result<Self> {
         let (port, address) = (&self.port, &other.address);
         let path = IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN;
         self.enter(IBV_QPS_RTR, path | IBV_QP_MAX_DEST_RD_ATOMIC | IBV_QP_MIN_RNR_TIMER, |it| {
@@ -117,6 +125,7 @@ impl QueuePair {
             let route = &mut it.ah_attr.grh;
             (route.dgid.0, route.sgid_index, route.hop_limit) =
                 (address.gid.octets(), port.gid_index, HOP_LIMIT);
+            route.traffic_class = traffic_class;
         })?;
         let retries = IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY;
         self.enter(IBV_QPS_RTS, retries | IBV_QP_SQ_PSN | IBV_QP_MAX_QP_RD_ATOMIC, |it| {
@@ -129,55 +138,83 @@ impl QueuePair {
         Ok(self)
     }
 
-    /// Sends registered `bytes` as one message, for which the other end must have posted a receive.
-    pub fn send(self, bytes: &[u8], wait: Wait) -> io::Result<Self> {
-        self.post_and_wait(bytes, wait, |request| request.opcode = IBV_WR_SEND)
+    /// Sends registered `messages`, for each of which the other end must have posted a receive.
+    pub fn send(self, messages: &[&[u8]], wait: Wait) -> io::Result<Self> {
+        self.post_and_wait(messages, wait, |request| request.opcode = IBV_WR_SEND)
     }
 
-    /// Posts a receive into registered `buffer`, calls `posted`, and waits for the message. Returns its length.
+    /// Posts a receive into each of the registered `places`, calls `posted`, and waits until messages have filled them.
     pub fn receive(
         self,
-        buffer: &mut [u8],
+        places: &mut [&mut [u8]],
         wait: Wait,
         posted: impl FnOnce() -> io::Result<()>,
-    ) -> io::Result<(Self, usize)> {
-        let mut part = self.port.device.describe(ptr::from_mut(buffer))?;
-        // SAFETY: the buffer stays borrowed until the receive has completed or `self` has been dropped.
+    ) -> io::Result<Self> {
+        let mut parts = self.describe(places.iter_mut().map(|it| ptr::from_mut(*it).cast_const()))?;
+        // SAFETY: the places stay borrowed until the receives have completed or `self` has been dropped.
         sys::check("post a receive", unsafe {
-            let mut request = ibv_recv_wr { sg_list: &mut part, num_sge: 1, ..mem::zeroed() };
-            (self.operations().post_recv)(self.pair.as_ptr(), &mut request, &mut ptr::null_mut())
+            let request = |sg_list: &mut ibv_sge| ibv_recv_wr { sg_list, num_sge: 1, ..mem::zeroed() };
+            let mut requests = Vec::from_iter(parts.iter_mut().map(request));
+            let first = chain(&mut requests, |request, next| request.next = next);
+            (self.operations().post_recv)(self.pair.as_ptr(), first, &mut ptr::null_mut())
         })?;
         posted()?;
-        let len = self.complete(wait)?.byte_len as usize;
-        Ok((self, len))
+        let lens = self.complete(parts.len(), true, wait)?;
+        if lens.into_iter().eq(parts.iter().map(|part| part.length)) {
+            Ok(self)
+        } else {
+            Err(io::Error::other("a message was too short"))
+        }
     }
 
     fn post_and_wait(
         self,
-        bytes: &[u8],
+        messages: &[&[u8]],
         wait: Wait,
-        fill: impl FnOnce(&mut ibv_send_wr),
+        fill: impl Fn(&mut ibv_send_wr),
     ) -> io::Result<Self> {
-        let mut part = self.port.device.describe(bytes)?;
-        // SAFETY: the bytes stay borrowed until the request has completed or `self` has been dropped.
+        let mut parts = self.describe(messages.iter().map(|it| ptr::from_ref(*it)))?;
+        // SAFETY: the bytes stay borrowed until the last request has completed, which it does after all others, or `self`
+        // has been dropped.
         sys::check("post a send", unsafe {
-            let mut request = ibv_send_wr { sg_list: &mut part, num_sge: 1, ..mem::zeroed() };
-            fill(&mut request);
-            (self.operations().post_send)(self.pair.as_ptr(), &mut request, &mut ptr::null_mut())
+            let request = |sg_list: &mut ibv_sge| ibv_send_wr { sg_list, num_sge: 1, ..mem::zeroed() };
+            let mut requests = Vec::from_iter(parts.iter_mut().map(request));
+            let first = chain(&mut requests, |request, next| {
+                fill(request);
+                request.next = next;
+                request.send_flags = if next.is_null() { IBV_SEND_SIGNALED | IBV_SEND_SOLICITED } else { 0 };
+            });
+            (self.operations().post_send)(self.pair.as_ptr(), first, &mut ptr::null_mut())
         })?;
-        self.complete(wait).map(|_| self)
+        self.complete(1, false, wait).map(|_| self)
     }
 
-    fn complete(&self, wait: Wait) -> io::Result<ibv_wc> {
+    fn describe(&self, batch: impl ExactSizeIterator<Item = *const [u8]>) -> io::Result<Vec<ibv_sge>> {
+        if !(1..=MAX_MESSAGES).contains(&batch.len()) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        batch.map(|bytes| self.port.device.describe(bytes)).collect()
+    }
+
+    /// The lengths in the next `count` completions. A receiver is woken only by a batch's last message, or by an error.
+    fn complete(&self, count: usize, is_receiver: bool, wait: Wait) -> io::Result<Vec<u32>> {
+        let mut lens = Vec::with_capacity(count);
         let (verbs, queue, channel) =
             (self.port.device.verbs, self.completions.as_ptr(), self.channel.as_ptr());
         let (deadline, mut reason_to_stop) = (Instant::now() + wait.timeout, None);
         loop {
             // SAFETY: the queue is alive. Asking for an event before looking leaves no gap in which one is lost.
-            sys::check("ask for an event", unsafe { (self.operations().req_notify_cq)(queue, 0) })?;
+            sys::check("ask for an event", unsafe {
+                (self.operations().req_notify_cq)(queue, is_receiver.into())
+            })?;
             // The last look comes after the time is up, so that a process which was paused does not blame the network.
-            if let Some(completion) = self.take_completion()? {
-                return Ok(completion);
+            while lens.len() < count
+                && let Some(completion) = self.take_completion()?
+            {
+                lens.push(completion.byte_len);
+            }
+            if lens.len() == count {
+                return Ok(lens);
             } else if let Some(reason) = reason_to_stop {
                 return Err(reason);
             }
@@ -260,8 +297,16 @@ impl Port {
     fn pair_with_itself(&self) -> io::Result<(QueuePair, QueuePair)> {
         let (a, b) = (QueuePair::new(self)?, QueuePair::new(self)?);
         let ends = (a.end(), b.end());
-        Ok((a.connect(&ends.1)?, b.connect(&ends.0)?))
+        Ok((a.connect(&ends.1, 0)?, b.connect(&ends.0, 0)?))
     }
+}
+
+/// Has `link` point each of `requests` to the next, and the last to none. Returns the first.
+fn chain<R>(requests: &mut [R], link: impl Fn(&mut R, *mut R)) -> *mut R {
+    requests.iter_mut().rfold(ptr::null_mut(), |next, request| {
+        link(request, next);
+        request
+    })
 }
 
 /// One message between two queue pairs of this process.
@@ -273,6 +318,6 @@ fn pass(
     timeout: Duration,
 ) -> io::Result<(QueuePair, QueuePair)> {
     let (wait, mut sender) = (Wait { timeout, socket: None }, None);
-    let (to, _) = to.receive(buffer, wait, || from.send(bytes, wait).map(|from| sender = Some(from)))?;
+    let to = to.receive(&mut [buffer], wait, || from.send(&[bytes], wait).map(|from| sender = Some(from)))?;
     Ok((sender.expect("the send has completed"), to))
 }

@@ -41,10 +41,10 @@ fn a_peer_that_knows_an_address_and_its_key_can_neither_read_nor_write_there() {
     let key = unsafe { (*secret._registration.region.as_ref().unwrap().as_ptr()).rkey };
     for opcode in [IBV_WR_RDMA_WRITE, IBV_WR_RDMA_READ] {
         let (hostile, victim) = (QueuePair::new(&port).unwrap(), QueuePair::new(&port).unwrap());
-        let victim = victim.connect(&hostile.end()).unwrap();
-        let hostile = hostile.connect(&victim.end()).unwrap();
+        let victim = victim.connect(&hostile.end(), 0).unwrap();
+        let hostile = hostile.connect(&victim.end(), 0).unwrap();
 
-        assert_refused(hostile.post_and_wait(&loot, PATIENT, |request| {
+        assert_refused(hostile.post_and_wait(&[&loot], PATIENT, |request| {
             (request.opcode, request.wr[0], request.wr[1]) =
                 (opcode, secret.as_ptr().addr() as u64, key.into());
         }));
@@ -73,13 +73,31 @@ fn a_message_for_a_receive_that_was_given_up_touches_nothing() {
     let cancelled = Wait { timeout: TIMEOUT, socket: Some(socket.as_fd()) };
     for (wait, kind) in [(hasty, io::ErrorKind::TimedOut), (cancelled, io::ErrorKind::ConnectionAborted)] {
         let ((late, receiver), mut buffer) = (port.pair_with_itself().unwrap(), filled(&port, 1));
-        assert_eq!(receiver.receive(&mut buffer, wait, || Ok(())).err().unwrap().kind(), kind);
+        assert_eq!(receiver.receive(&mut [&mut buffer], wait, || Ok(())).err().unwrap().kind(), kind);
 
         assert!(
-            late.send(&filled(&port, 2), Wait { timeout: Duration::from_secs(2), socket: None }).is_err()
+            late.send(&[&filled(&port, 2)], Wait { timeout: Duration::from_secs(2), socket: None }).is_err()
         );
 
         assert!(holds_only(&buffer, 1));
+    }
+}
+
+#[test]
+#[ignore = "needs an RDMA device: make test-rdma"]
+fn full_batches_arrive_in_order_and_one_that_leaves_a_gap_is_refused() {
+    let (port, each) = (port(), LEN / MAX_MESSAGES);
+    let (mut pairs, mut from, mut to) = (port.pair_with_itself().ok(), filled(&port, 0), filled(&port, 0));
+    for missing in [0, 0, 0, 1] {
+        rand::fill(&mut from[..]);
+        let ((a, b), mut sender) = (pairs.take().unwrap(), None);
+        let messages = Vec::from_iter(from.rchunks(each).map(|it| &it[missing..]));
+
+        let send = || a.send(&messages, PATIENT).map(|a| sender = Some(a));
+        let receiver = b.receive(&mut Vec::from_iter(to.rchunks_mut(each)), PATIENT, send);
+
+        assert_eq!((receiver.is_ok(), to[..] == from[..]), (missing == 0, missing == 0));
+        pairs = sender.zip(receiver.ok());
     }
 }
 

@@ -1,10 +1,10 @@
 //! Moves chunks from one stream into their drafts, on a blocking thread, and verifies them on the way.
 
-use std::io::{self, Read};
+use std::io::{self, IoSliceMut, Read};
 use std::iter::repeat_with;
 
 use tensorkeel_core::{ChunkId, NodeId};
-use tensorkeel_transport::{Began, PACKED_PIECE_BYTES, Service, Streams, Urgency};
+use tensorkeel_transport::{Began, PACKED_PIECE_BYTES, Service, Stream, Streams, Urgency};
 use tracing::debug;
 
 use super::plan::Failure;
@@ -12,6 +12,9 @@ use super::wire::{Form, Length, Lengths, Pull, Receipt};
 use crate::store::disk::OwnFragment;
 use crate::store::incoming::{Buffer, IncomingChunk, Outcome};
 use crate::store::transfer_handle::TransferHandle;
+
+/// So much of a chunk is asked for at once by RDMA, and then hashed.
+const DIRECT_STEP_BYTES: usize = 4 << 20;
 
 /// Pulls `batch` from `source`, but for its `own` fragments. Chunks that a failure cut off have no outcome.
 pub(super) fn run(
@@ -39,27 +42,22 @@ pub(super) fn run(
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the source announced wrong lengths"));
         }
         let (mut buffer, is_direct) = (Buffer::new(), stream.is_direct());
-        let mut read = |mut gap: &mut [u8], is_packed| {
-            if is_packed {
-                const { assert!(size_of::<Buffer>().is_multiple_of(PACKED_PIECE_BYTES)) };
-                return stream.read_packed(gap, urgency, |_| handle.note_progress());
-            }
-            while !gap.is_empty() {
-                let count = stream.read(gap, urgency)?;
-                handle.note_progress();
-                gap = &mut gap[count..];
-            }
-            Ok(())
-        };
         let own = own.into_iter().chain(repeat_with(|| None));
         for ((incoming, Length { bytes, form }), own) in batch.into_iter().zip(lengths).zip(own) {
-            let (id, mut read) = (incoming.id, |gap: &mut [u8]| {
-                read(gap, matches!(form, Form::Packed | Form::Arriving { is_packed: true }))
-            });
+            let id = incoming.id;
+            let mut read = |gap: &mut [u8]| {
+                if matches!(form, Form::Packed | Form::Arriving { is_packed: true }) {
+                    const { assert!(size_of::<Buffer>().is_multiple_of(PACKED_PIECE_BYTES)) };
+                    return stream.read_packed(gap, urgency, |_| handle.note_progress());
+                }
+                fill(&mut stream, &mut [IoSliceMut::new(gap)], urgency, handle)
+            };
             let outcome = match form {
                 _ if bytes == 0 => Outcome::Lacking,
                 Form::Raw | Form::Arriving { is_packed: false } if is_direct => {
-                    incoming.fill_in_place(read)?
+                    // A chain's hops must stay short.
+                    let step_bytes = if form == Form::Raw { DIRECT_STEP_BYTES } else { 1 };
+                    incoming.fill_in_place(step_bytes, |gaps| fill(&mut stream, gaps, urgency, handle))?
                 }
                 Form::Raw | Form::Packed => incoming.fill(&mut buffer, read)?,
                 Form::Arriving { .. } => incoming.fill_in_steps(&mut buffer, read)?,
@@ -85,6 +83,22 @@ pub(super) fn run(
         if error.kind() == io::ErrorKind::ConnectionRefused { Failure::Gone } else { Failure::Broken }
     });
     (outcomes, failure)
+}
+
+fn fill(
+    stream: &mut Stream,
+    mut gaps: &mut [IoSliceMut],
+    urgency: Urgency,
+    handle: &TransferHandle,
+) -> io::Result<()> {
+    // That drops empty ones.
+    IoSliceMut::advance_slices(&mut gaps, 0);
+    while !gaps.is_empty() {
+        let count = stream.read_vectored(gaps, urgency)?;
+        handle.note_progress();
+        IoSliceMut::advance_slices(&mut gaps, count);
+    }
+    Ok(())
 }
 
 /// Either end may be at fault, so the transfer counts as broken. The next one takes the chunk whole.

@@ -1,8 +1,8 @@
 //! A stream whose large writes can go by RDMA. Its socket then carries [`Frame`]s, and its users see the same bytes.
 //!
-//! The writer announces a payload. The reader posts a receive into the buffer that it was given, and asks for that many
-//! bytes. The writer posts a send from the bytes that it was given. So each end posts only on its own memory, and only
-//! within the call that borrows it.
+//! The writer announces a payload, and where its bytes do not lie in a row. The reader posts a batch of receives into the
+//! places that it was given, and asks for those messages, of which none spans a gap at either end. The writer posts sends
+//! from the bytes that it was given. So each end posts only on its own memory, and only within the call that borrows it.
 //!
 //! The reader ends each payload by saying how much it has. If that is not all, the rest follows on the socket. That is
 //! the one way to fall back, whatever failed and at whichever end.
@@ -24,9 +24,9 @@ use crate::Urgency;
 use crate::handshake::invalid_data;
 use crate::rdma::{Path, Rdma, Setback};
 
-/// Less is not worth a round trip, nor a message of its own.
-const MIN_MESSAGE_BYTES: usize = 32 << 10;
-/// It fits an offer of several hundred ports.
+/// Less is not worth a round trip.
+const MIN_BATCH_BYTES: usize = 32 << 10;
+/// It fits an offer of several hundred ports, and the stretches of a payload.
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const NO_RDMA: &str = "RDMA is off here, or there is no device";
 
@@ -44,11 +44,19 @@ pub(super) struct Framed {
 }
 
 /// What the peer has announced, and this end has yet to read.
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Inbound {
     Nothing,
     OnSocket { left: usize },
-    ByRdma { taken: usize, len: usize },
+    ByRdma { taken: usize, rest: Payload },
+}
+
+/// Bytes that a writer has for the asking.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Payload {
+    /// The lengths of the parts that lie in a row.
+    stretches: VecDeque<u32>,
+    /// The writer copies them, so a batch must fit its buffer.
+    is_staged: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,10 +73,10 @@ enum Frame {
     Decline(String),
     /// The writer's end is ready.
     Connect(End),
-    /// This many of the stream's bytes are to be asked for.
-    Payload(usize),
-    /// The reader has posted a receive of this size.
-    Ask(usize),
+    /// The stream's next bytes are to be asked for.
+    Payload(Payload),
+    /// The reader has posted receives of these sizes.
+    Ask(Vec<u32>),
     /// The reader has this much of the payload, and nothing is posted any more.
     Taken(usize),
 }
@@ -85,7 +93,8 @@ impl Framed {
     }
 
     fn is_amid_frame(&self) -> bool {
-        self.inbound != Inbound::Nothing || self.connection.as_ref().is_some_and(Connection::has_staged)
+        !matches!(self.inbound, Inbound::Nothing)
+            || self.connection.as_ref().is_some_and(Connection::has_staged)
     }
 
     /// Whether the next payload is likely to go by RDMA.
@@ -100,6 +109,10 @@ impl Framed {
         }
         Ok(frame)
     }
+}
+
+fn total<'a>(lens: impl IntoIterator<Item = &'a u32>) -> usize {
+    lens.into_iter().map(|len| *len as usize).sum()
 }
 
 fn declined(reason: &str) -> io::Error {

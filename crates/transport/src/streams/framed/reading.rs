@@ -1,36 +1,36 @@
 //! The reader's part: it chooses the path, paces the payload, and decides when to give RDMA up.
 
-use std::io::{self, Read};
+use std::io::{self, IoSliceMut, Read};
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tensorkeel_verbs::{Address, QueuePair};
 
 use super::connection::{Broken, Connection};
-use super::{Frame, Framed, Inbound, NO_RDMA, declined, unexpected};
+use super::{Frame, Framed, Inbound, NO_RDMA, Payload, declined, unexpected};
 use crate::rdma::{Path, Setback};
 use crate::{Stream, Urgency};
 
 impl Framed {
-    /// As [`Stream::read`].
+    /// As [`Stream::read_vectored`].
     pub(in crate::streams) fn read(
         &mut self,
         stream: &mut Stream,
-        buffer: &mut [u8],
+        places: &mut [IoSliceMut],
         urgency: Urgency,
     ) -> io::Result<usize> {
         loop {
             stream.check_cancelled()?;
             if !self.early.is_empty() {
-                return self.early.read(buffer);
+                return self.early.read(&mut places[0]);
             } else if let Some(connection) = self.connection.as_mut().filter(|it| it.has_staged()) {
-                return Ok(connection.unstage(buffer));
+                return Ok(connection.unstage(&mut places[0]));
             }
             match self.inbound {
                 Inbound::Nothing => self.read_frame(stream, urgency)?,
                 Inbound::OnSocket { left } => {
-                    let len = left.min(buffer.len());
-                    let count = stream.read(&mut buffer[..len], urgency)?;
+                    let len = left.min(places[0].len());
+                    let count = stream.read(&mut places[0][..len], urgency)?;
                     self.inbound = if count < left {
                         Inbound::OnSocket { left: left - count }
                     } else {
@@ -38,10 +38,12 @@ impl Framed {
                     };
                     return Ok(count);
                 }
-                Inbound::ByRdma { taken, len } => {
-                    let count = self.take_message(stream, buffer, len - taken, urgency)?;
-                    self.inbound = Inbound::ByRdma { taken: taken + count, len };
-                    if count == 0 || taken + count == len {
+                Inbound::ByRdma { taken, ref mut rest } => {
+                    let mut rest = Payload { stretches: std::mem::take(&mut rest.stretches), ..*rest };
+                    let count = self.take_batch(stream, places, &mut rest, urgency)?;
+                    let is_over = count == 0 || rest.stretches.is_empty();
+                    self.inbound = Inbound::ByRdma { taken: taken + count, rest };
+                    if is_over {
                         self.inbound = Inbound::Nothing;
                         stream.send(&Frame::Taken(taken + count), urgency)?;
                     }
@@ -57,16 +59,18 @@ impl Framed {
         match self.next_frame(stream, urgency)? {
             Frame::Unable => {}
             Frame::Bytes(left @ 1..) => self.inbound = Inbound::OnSocket { left },
-            Frame::Payload(len @ 1..) => self.inbound = Inbound::ByRdma { taken: 0, len },
+            Frame::Payload(rest) if !rest.stretches.is_empty() && !rest.stretches.contains(&0) => {
+                self.inbound = Inbound::ByRdma { taken: 0, rest }
+            }
             Frame::Offer(ports) => {
                 (self.connection, self.accepted) = (None, None);
                 let answer = self.accept(stream, &ports);
                 stream.send(&answer, urgency)?;
             }
             Frame::Connect(end) => {
-                self.finish_connecting(stream, |pair| Connection::new(pair, &end))?;
+                self.finish_connecting(stream, |pair, class| Connection::new(pair, &end, class))?;
             }
-            Frame::Decline(reason) => self.finish_connecting(stream, |_| Err(declined(&reason)))?,
+            Frame::Decline(reason) => self.finish_connecting(stream, |_, _| Err(declined(&reason)))?,
             _ => return Err(unexpected()),
         }
         Ok(())
@@ -90,34 +94,35 @@ impl Framed {
     fn finish_connecting(
         &mut self,
         stream: &Stream,
-        connect: impl FnOnce(QueuePair) -> io::Result<Connection>,
+        connect: impl FnOnce(QueuePair, u8) -> io::Result<Connection>,
     ) -> io::Result<()> {
         let ((pair, path), rdma) = self.accepted.take().zip(self.rdma.as_ref()).ok_or_else(unexpected)?;
-        self.connection =
-            connect(pair).map_err(|error| rdma.fall_back(stream.peer, Setback::Failed(path), error)).ok();
+        self.connection = connect(pair, rdma.traffic_class)
+            .map_err(|error| rdma.fall_back(stream.peer, Setback::Failed(path), error))
+            .ok();
         Ok(())
     }
 
-    /// Receives up to `limit` bytes. If none come, the connection is gone.
-    fn take_message(
+    /// Receives the first bytes of `payload`. If none come, the connection is gone.
+    fn take_batch(
         &mut self,
         stream: &mut Stream,
-        buffer: &mut [u8],
-        limit: usize,
+        places: &mut [IoSliceMut],
+        payload: &mut Payload,
         urgency: Urgency,
     ) -> io::Result<usize> {
         let (peer, wire) = (stream.peer, stream.wire.clone());
         let Some((rdma, connection)) = self.rdma.as_ref().zip(self.connection.take()) else { return Ok(0) };
-        let (limit, mut asked) = (limit.min(stream.rail.inbound.piece_bytes()), Ok(()));
+        let (limit, mut asked) = (stream.rail.inbound.large_piece_bytes(), Ok(()));
         let outcome = if rdma.is_avoided(peer, connection.path) {
             drop(connection);
             Err(None)
         } else {
-            let ask = |room| {
-                asked = stream.send(&Frame::Ask(room), urgency);
+            let ask = |lens| {
+                asked = stream.send(&Frame::Ask(lens), urgency);
                 asked.is_ok()
             };
-            connection.receive(buffer, limit, wire.socket.as_fd(), ask).map_err(Some)
+            connection.receive(places, (payload, limit), wire.socket.as_fd(), ask).map_err(Some)
         };
         asked?;
         match outcome {

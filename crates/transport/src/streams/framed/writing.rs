@@ -9,7 +9,7 @@ use tensorkeel_core::frame;
 use tensorkeel_verbs::QueuePair;
 
 use super::connection::{Broken, Connection};
-use super::{Frame, Framed, MIN_MESSAGE_BYTES, declined, unexpected};
+use super::{Frame, Framed, MIN_BATCH_BYTES, Payload, declined, total, unexpected};
 use crate::handshake::invalid_data;
 use crate::rdma::{Path, Rdma, Setback};
 use crate::{Stream, Urgency};
@@ -35,15 +35,17 @@ impl Framed {
         if !std::mem::replace(&mut self.has_written, true) && self.rdma.is_none() {
             stream.send(&Frame::Unable, urgency)?;
         }
-        while rest.len >= MIN_MESSAGE_BYTES
+        while rest.len >= MIN_BATCH_BYTES
             && !self.is_amid_frame()
             && let Some(rdma) = self.rdma.clone()
             && self.connect(stream, &rdma, urgency)?
+            && let Some(connection) = &self.connection
         {
             // The link's rate is waited for here, since the reader would take a wait within a payload for a stall.
-            let len = rest.len.min(stream.rail.outbound.piece_bytes());
+            let payload = connection.payload(&rest.parts, stream.rail.outbound.large_piece_bytes());
+            let len = total(&payload.stretches);
             stream.pass(&stream.rail.outbound, len, urgency);
-            let taken = self.send_payload(stream, &rdma, &mut rest, len, urgency)?;
+            let taken = self.send_payload(stream, &rdma, &mut rest, payload, urgency)?;
             stream.endpoint.sent_bytes.fetch_add(taken as u64, Relaxed);
             rdma.sent_bytes.fetch_add(taken as u64, Relaxed);
             if taken < len {
@@ -78,48 +80,49 @@ impl Framed {
             }
             _ => return Err(unexpected()),
         };
-        let answer =
-            match QueuePair::new(port).and_then(|pair| Ok((pair.end(), Connection::new(pair, &theirs)?))) {
-                Ok((ours, connection)) => {
-                    self.connection = Some(connection);
-                    Frame::Connect(ours)
-                }
-                Err(error) => {
-                    rdma.fall_back(peer, Setback::Failed(Path::new(&port.address, &theirs.address)), &error);
-                    Frame::Decline(error.to_string())
-                }
-            };
+        let answer = match QueuePair::new(port)
+            .and_then(|pair| Ok((pair.end(), Connection::new(pair, &theirs, rdma.traffic_class)?)))
+        {
+            Ok((ours, connection)) => {
+                self.connection = Some(connection);
+                Frame::Connect(ours)
+            }
+            Err(error) => {
+                rdma.fall_back(peer, Setback::Failed(Path::new(&port.address, &theirs.address)), &error);
+                Frame::Decline(error.to_string())
+            }
+        };
         stream.send(&answer, urgency)?;
         Ok(self.connection.is_some())
     }
 
-    /// Has the reader take the next `len` bytes of `rest`. Returns how many it took, and removes them.
+    /// Has the reader take a `payload` from the start of `rest`. Returns how many bytes it took, and removes them.
     fn send_payload(
         &mut self,
         stream: &mut Stream,
         rdma: &Rdma,
         rest: &mut Parts,
-        len: usize,
+        payload: Payload,
         urgency: Urgency,
     ) -> io::Result<usize> {
         let (peer, wire) = (stream.peer, stream.wire.clone());
         let blame = |Broken { path, reason }| {
             reason.into_iter().for_each(|reason| rdma.fall_back(peer, Setback::Failed(path), reason));
         };
-        stream.send(&Frame::Payload(len), urgency)?;
-        // Only the reader's next frame proves that it has the last message, and did not give up just then.
+        let (len, is_staged) = (total(&payload.stretches), payload.is_staged);
+        stream.send(&Frame::Payload(payload), urgency)?;
+        // Only the reader's next frame proves that it has the last batch, and did not give up just then.
         let (mut taken, mut unconfirmed) = (0, 0);
         loop {
             match self.next_answer(stream, urgency)? {
                 // With no connection left, this end waits for the reader to give up too.
                 Frame::Ask(_) if self.connection.is_none() => {}
-                Frame::Ask(room @ 1..) if taken + unconfirmed < len => {
+                Frame::Ask(lens) if (1..=len - taken - unconfirmed).contains(&total(&lens)) => {
                     rest.advance(unconfirmed);
                     taken += std::mem::take(&mut unconfirmed);
-                    let (connection, parts) =
-                        (self.connection.take().expect("see above"), rest.parts.iter().copied());
-                    match connection.send(parts, room.min(len - taken), wire.socket.as_fd()) {
-                        Ok((connection, count)) => (self.connection, unconfirmed) = (Some(connection), count),
+                    let connection = self.connection.take().expect("see above");
+                    match connection.send(&rest.parts, (&lens, is_staged), wire.socket.as_fd()) {
+                        Ok(connection) => (self.connection, unconfirmed) = (Some(connection), total(&lens)),
                         Err(broken) => blame(broken),
                     }
                 }
