@@ -41,7 +41,7 @@ bf16's format is stored, so it is unchanged. By its loops, a frame of 8 KiB take
 ## When to pack
 
 A packed fetch costs about 0.3 s of a core for each GB at its dearer end. So packing shortens a transfer only if there is a core for each 3.1 GB/s of the link. `auto` now packs if so many are idle and within `processors`.
-Idleness is the sender's, by its load average. A receiver that is short of cores cannot say so yet.
+Idleness is the sender's, by its load average. A receiver that is short of cores cannot say so yet. [A later rule](cost-of-a-byte.md#when-to-pack) has replaced this.
 
 ## On the drives
 

@@ -1,6 +1,6 @@
 //! What only RDMA adds to streams. These need a device, which `make test-rdma` emulates.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::os::fd::AsFd;
 
 use tensorkeel_memory::Arena;
@@ -176,5 +176,43 @@ fn two_ends_that_write_a_payload_at_once_fail_instead_of_waiting_for_each_other(
         let outcome = call(&a, b.id(), |stream| stream.write_all(&pattern(LEN), Turn)).await;
 
         assert_eq!(outcome.unwrap_err().kind(), ErrorKind::InvalidData);
+    });
+}
+
+#[test]
+#[ignore = "needs an RDMA device: make test-rdma"]
+fn parts_and_places_may_have_any_gaps_and_lie_in_any_memory() {
+    const LEN: usize = 1_500_000;
+    on_control_thread(async {
+        let (a, b) = OPEN.pair();
+        let arena = b.arena();
+        b.streams.serve(Service::Chunks, move |_, stream| {
+            let (mut draft, plain) = (arena.reserve(&[5000; LEN / 5000]).unwrap(), pattern(LEN));
+            draft
+                .blocks_mut()
+                .zip(plain.chunks(5000))
+                .for_each(|(block, plain)| block.copy_from_slice(plain));
+            let mut parts = Vec::from_iter(draft.blocks_mut().map(|block| &*block));
+            parts.splice(200..210, [&plain[1_000_000..1_000_007], &plain[1_000_007..1_050_000]]);
+            stream.receive::<()>(Turn).and_then(|()| stream.write_all_vectored(parts, Turn))
+        });
+        let mut draft = a.arena().reserve(&[3000; LEN / 3000]).unwrap();
+
+        let fetch = call(&a, b.id(), move |stream| {
+            let (mut plain, mut places) =
+                ([0; 3000], Vec::from_iter(draft.blocks_mut().map(IoSliceMut::new)));
+            places[250] = IoSliceMut::new(&mut plain);
+            let mut gaps = &mut places[..];
+            stream.send(&(), Turn)?;
+            while !gaps.is_empty() {
+                let count = stream.read_vectored(gaps, Turn)?;
+                IoSliceMut::advance_slices(&mut gaps, count);
+            }
+            draft.block_mut(250).copy_from_slice(&plain);
+            Ok(Vec::from_iter(draft.blocks_mut().map(|block| &*block)).concat())
+        });
+
+        assert!(fetch.await.unwrap() == pattern(LEN));
+        assert_eq!((a.figures().received_bytes, a.figures().fallbacks), (LEN as u64, 0), "{}", a.reasons());
     });
 }

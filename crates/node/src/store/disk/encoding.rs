@@ -297,6 +297,8 @@ mod tests {
     use tensorkeel_memory::Arena;
 
     use super::*;
+    use crate::store::incoming::{Buffer, IncomingChunk, Outcome};
+    use crate::store::{Memory, Need};
 
     const FP8_BYTES: u32 = 30_001;
 
@@ -316,6 +318,34 @@ mod tests {
         };
         let blocks: Vec<_> = (0..).zip(draft.blocks_mut()).map(fill).collect();
         draft.seal(&namespace, &blocks).unwrap()
+    }
+
+    #[tokio::test]
+    async fn what_a_rotten_fragment_has_put_in_the_arena_is_never_sealed() {
+        let memory = Memory::new(Arena::unbacked(1 << 20).unwrap(), Memory::RELEASE_WAIT);
+        // Raw and packed, from the data fragments and with the parity.
+        for (lens, left_out) in [([70_001; 2], 3), ([70_001; 2], 1), ([65_536; 2], 3), ([65_536; 2], 1)] {
+            let (chunk, layout) = (chunk(&lens), "3+1".parse::<Layout>().unwrap());
+            let encoded = Encoded::new(chunk.clone(), layout, Codes::All);
+            let used = Vec::from_iter(layout.fragments().filter(|it| it.index() != left_out));
+            for rotten in used.iter().map(Some).chain([None]) {
+                let read = |fragment: &Fragment| {
+                    let mut bytes = encoded.parts(*fragment).concat();
+                    bytes[20_000] ^= u8::from(Some(fragment) == rotten);
+                    (*fragment, Box::new(bytes) as Bytes)
+                };
+                let (blocks, mut decoder) = Decoder::new(used.iter().map(read).collect()).unwrap();
+                let namespace = Namespace::new("model").unwrap();
+                let room =
+                    IncomingChunk::reserve(&memory, chunk.id(), namespace, blocks.into(), Need::default());
+
+                let outcome = room.await.unwrap().fill(&mut Buffer::new(), |gap| decoder.read_exact(gap));
+
+                assert_eq!(matches!(outcome, Ok(Outcome::Arrived(_))), rotten.is_none());
+                assert_eq!(memory.arena().get(chunk.id()).is_some(), rotten.is_none());
+                assert_eq!(memory.arena().usage().used_bytes > 0, rotten.is_none());
+            }
+        }
     }
 
     #[test]
