@@ -118,5 +118,8 @@ Now a writer says where its bytes have gaps, and the reader posts up to 128 rece
 Gathering a chunk into one message would need as many entries in a request as it has blocks, and cards allow about thirty.
 Completion queues now take a random one of the card's vectors. Neither that nor the traffic class can be measured without a card.
 
+On Soft-RoCE, 19 of the guests' 20 tests pass. The one for fragments bounds the bytes on TCP, and exceeded that on the busy machine both with batches and without: 1.9 and 5.0 MB, and 4.0, against 0.8.
+No payload fell back, and the bytes grew with the test's time, so they are probably heartbeats. The short check once took over its 300 s on two emulated processors. On four it took 193 s, and 215 before.
+
 **Not done.** Each stream still has its own queue pair, so a first fetch makes 8 to 16 at each end, and costs 0.13 to 0.39 s/GB here. Sharing one would need tags, since a receive takes whichever message comes next.
 Fragments are not in the arena, so they still go through buffers of 256 KiB.
