@@ -1,6 +1,6 @@
 # Checked with hadolint. It has not been built or run.
 #
-#     docker build -f deploy/Dockerfile -t tensorkeel:0.1.0 .
+#     docker build -f deploy/Dockerfile -t tensorkeel:0.2.0 .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src

@@ -1,5 +1,5 @@
 # Built from deploy/Dockerfile.
-image: tensorkeel:0.1.0
+image: tensorkeel:0.2.0
 imagePullSecrets: []
 
 # The machines that run a node.
