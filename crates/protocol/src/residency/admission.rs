@@ -8,6 +8,7 @@
 //! others do not grow. In the order of arrival, all would take turns at pushing each other out of memory.
 //!
 //! Turns that have much to fetch hold memory for long. They come after all others, and share only half of it.
+//! A turn that has all of its blocks here passes them, unless a reservation waits for views.
 //!
 //! A large put needs memory that no ticket has foreseen, and ends a turn. So it goes before all turns. Puts share a
 //! quarter of memory, since the requests of one conversation all put the same blocks, and then wait for each other.
@@ -64,6 +65,8 @@ pub struct Admission {
     polled: Option<Option<Time>>,
     /// When a turn's reservation last waited or was refused, or the fetches that wait would not have fitted.
     pub(super) last_shortage: Time,
+    /// A reservation waits for views to be released.
+    holds_views_back: bool,
 }
 
 /// Names one turn, and ranks it. Never reused.
@@ -112,6 +115,7 @@ impl Admission {
             overloaded: None,
             polled: None,
             last_shortage,
+            holds_views_back: false,
         }
     }
 
@@ -307,6 +311,12 @@ impl Admission {
         })
     }
 
+    pub(super) fn hold_views_back(&mut self, holds: bool) {
+        if std::mem::replace(&mut self.holds_views_back, holds) != holds {
+            self.polled = None;
+        }
+    }
+
     /// No more than `bytes` are pinned now.
     pub(super) fn unpinned_to(&mut self, bytes: u64) {
         (self.pinned_bytes, self.polled) = (self.pinned_bytes.min(bytes), None);
@@ -343,10 +353,13 @@ impl Admission {
         };
         let mut all_fit = true;
         for (id, Waiting { demand: demand @ Demand { bytes, .. }, is_overdue, .. }) in others {
-            if fits(self, id, demand) {
+            let fits_but_for_fetches = self.fits(self.admitted_bytes - fetching_bytes, id, demand);
+            // A fetch may be waiting for this very session to leave, which it can only once its turns here have ended.
+            let passes_fetches = demand.absent_bytes == 0 && !self.holds_views_back;
+            if fits(self, id, demand) || passes_fetches && fits_but_for_fetches {
                 self.promote(id);
                 fetching_bytes += if self.is_fetching(&demand) { bytes } else { 0 };
-            } else if !is_overdue && self.fits(self.admitted_bytes - fetching_bytes, id, demand) {
+            } else if !is_overdue && fits_but_for_fetches {
                 // It waits for a fetch to end, which is too long to hold up smaller turns.
                 all_fit = false;
             } else {

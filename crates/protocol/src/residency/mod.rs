@@ -55,6 +55,10 @@ const BRIEF_WAIT: Duration = Duration::from_millis(200);
 const PASSING_WAIT: Duration = Duration::from_secs(4);
 /// That wait and those that follow it, together.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// A fetch leaves this fraction of the memory to appends, up to so many bytes, and waits so long for views to keep it.
+const ROOM_DIVISOR: u64 = 64;
+const MAX_ROOM_BYTES: u64 = 512 << 20;
+const ROOM_WAIT: Duration = Duration::from_secs(2);
 /// How often it is measured again what kept views pin, while turns wait.
 const RECOUNT: Duration = Duration::from_secs(1);
 /// For compaction, if no session can move.
@@ -123,6 +127,8 @@ pub struct Claim {
     pub bytes: u64,
     /// An engine waits for it, so even an only copy may be evicted.
     pub is_urgent: bool,
+    /// It is one of the many of a fetch, which together can take all that there is.
+    pub is_copy: bool,
     /// This session is not evicted for it, since its next blocks are of no use without the others.
     pub session: Option<SessionId>,
     /// Nor are these, in order. That session lists them, but another may use them last.
@@ -225,6 +231,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// A view still pins its memory when its ticket has lapsed. So the lapse is put off while the fetches that it would let
     /// in do not fit beside what is pinned: they would be refused, and so would the appends that end the other turns.
     pub fn admission_at(&mut self, now: Time) -> &mut Admission {
+        self.admission.hold_views_back(self.holds_views_back());
         if let Some(bytes) = self.admission.needed_after_lapse(now)
             && let (lacking @ 1.., _) =
                 self.unreachable_bytes(&Claim { bytes, is_urgent: true, ..Claim::default() })
@@ -460,6 +467,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if let Some(until) = self.leaves_moves_until(now, waiter) {
             return Attempt::Waits(Wait::Release, until);
         }
+        if let Some((reason, until)) = self.leaves_room_until(now, waiter) {
+            return Attempt::Waits(reason, until);
+        }
         if let Some(grant) = self.allocator.allocate(request) {
             return Attempt::Granted(grant);
         }
@@ -514,6 +524,34 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             {
                 return Attempt::Granted(grant);
             }
+        }
+    }
+
+    /// A fetch that is about to wait for memory begins to while some is left, for the appends that end other turns.
+    ///
+    /// Those would otherwise wait with it, and keep their sessions from leaving.
+    fn leaves_room_until(&mut self, now: Time, waiter: &Waiter<A::Request>) -> Option<(Wait, Time)> {
+        let Waiter { claim, since, .. } = waiter;
+        let room_bytes = MAX_ROOM_BYTES.min(self.allocator.capacity_bytes() / ROOM_DIVISOR);
+        if !(claim.is_copy && claim.is_urgent) || self.available_bytes() >= claim.bytes + room_bytes {
+            return None;
+        }
+        let with_room = Claim { bytes: claim.bytes + room_bytes, ..claim.clone() };
+        if let (lacking @ 1.., _) = self.unreachable_bytes(&with_room) {
+            let until = (now + BRIEF_WAIT).min(*since + ROOM_WAIT);
+            return (now < until && self.admission.passing_bytes(now) >= lacking)
+                .then_some((Wait::Turns, until));
+        }
+        let is_loss = self.table.only_copy_is_next()
+            && self.departures.next(now, &self.table, |id, it| claim.may_evict(id, it)).is_none();
+        if !is_loss || self.overflows(now) || self.costs_only_chains(&with_room) {
+            return None;
+        }
+        match self.departures.under_way(now).map(|(_, due)| due.min(*since + DEPARTURE_WAIT)) {
+            Some(until) if now < until => Some((Wait::Release, until)),
+            _ => self
+                .reason_to_wait(now, claim, *since, false)
+                .filter(|(reason, _)| *reason != Wait::Compaction),
         }
     }
 

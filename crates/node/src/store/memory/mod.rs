@@ -316,7 +316,14 @@ impl Memory {
             list(session, &mut |cached| shared.extend(cached.unless_only_of(session)));
         }
         shared.sort_unstable();
-        Claim { bytes, is_urgent: need.is_urgent, session: need.session.cloned(), shared, refuse_by }
+        Claim {
+            bytes,
+            is_urgent: need.is_urgent,
+            is_copy: need.is_copy,
+            session: need.session.cloned(),
+            shared,
+            refuse_by,
+        }
     }
 
     /// Gives residency an input, and carries out what follows.
