@@ -12,7 +12,7 @@ use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::spares::{Holding, Offer, Placement, Replication, TopUp, candidates};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::Sessions;
 use super::holdings::{Bytes, Tiers, covering, first_own_chunk, is_in_memory};
@@ -172,7 +172,9 @@ impl Spares {
         if !self.round_is_due.replace(true) {
             let this = self.clone();
             spawn_local(async move {
-                sleep(ROUND).await;
+                let due = Instant::now() + ROUND;
+                sleep_until(due).await;
+                this.replication.borrow_mut().note_lag(due.elapsed());
                 this.round_is_due.set(false);
                 this.round();
             });

@@ -472,10 +472,23 @@ mod tests {
     #[test]
     fn a_turn_that_waits_for_a_fetch_to_end_holds_up_only_further_fetches() {
         let mut admission = Admission::new(80);
+        admission.hold_views_back(true);
 
         let ids = [absent(30), local(50), absent(5), local(5)].map(|demand| enter(&mut admission, demand));
 
         assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, true, true, false]);
+    }
+
+    #[test]
+    fn only_a_turn_that_has_all_its_blocks_passes_a_fetch() {
+        for (absent_bytes, waits) in [(0, false), (1, true)] {
+            let mut admission = Admission::new(80);
+            enter(&mut admission, absent(30));
+
+            let id = enter(&mut admission, Demand { bytes: 50, absent_bytes });
+
+            assert_eq!(admission.is_waiting(id), waits);
+        }
     }
 
     #[test]

@@ -50,6 +50,12 @@ impl Departures {
         self.delivered.iter().filter(|it| stands(it)).map(|it| it.1).find(|id| may_evict(*id, table.get(*id)))
     }
 
+    /// Whether the entry is a chain's that has been delivered, and not used since.
+    pub(super) fn has<P: Payload, T>(&self, id: EntryId, entry: &Entry<P, T>) -> bool {
+        entry.was_put()
+            && self.delivered.iter().any(|&(_, known, last_use)| (known, last_use) == (id, entry.last_use()))
+    }
+
     /// The session that is leaving, and until when its next delivery is due.
     pub(super) fn under_way(&self, now: Time) -> Option<(&SessionId, Time)> {
         let (at, session) = self.last.as_ref()?;

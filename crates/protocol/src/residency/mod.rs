@@ -335,6 +335,14 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         self.departures.delivered(at, id, self.table.get(id));
     }
 
+    /// A chain on another node has inherited the entry. If it has just been delivered, its conversation has gone there.
+    pub fn note_duplicate(&mut self, id: EntryId) {
+        match self.departures.has(id, self.table.get(id)) {
+            true => self.table.abandon(id),
+            false => self.table.note_duplicate(id),
+        }
+    }
+
     /// Turns migration on or off.
     pub fn allow_migration(&mut self, is_allowed: bool) {
         self.migration.is_enabled = is_allowed;

@@ -390,7 +390,7 @@ impl<P: Payload, T> Table<P, T> {
         )
     }
 
-    /// The entry's engines have moved on to other weights. Until its next use it goes with the spares.
+    /// The entry's engines have moved on to other weights, or its conversation to another node. Until its next use it goes with the spares.
     pub fn abandon(&mut self, id: EntryId) {
         self.edit(id, |entry| entry.is_abandoned = true);
     }

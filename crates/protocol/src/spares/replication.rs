@@ -1,6 +1,7 @@
 //! What a standby copies, and when.
 //!
-//! It fills idle memory at a limited rate, the largest gap first, and never evicts one standby copy for another.
+//! It fills idle memory at a limited rate, which falls while processors are short. It takes the largest gap first,
+//! and never evicts one standby copy for another.
 //! Turns may evict them, from their ends. So a copy is not moved when memory is short: it only falls behind. One that
 //! has hardly begun by its session's next append is handed back to its home, which may find a node with more idle memory.
 
@@ -19,11 +20,18 @@ const OFFER_LIFETIME: Duration = Duration::from_secs(60);
 /// Without memory, a copy of less than this fraction of its session is declined.
 const DECLINE_DIVISOR: u64 = 3;
 
+/// A plan that is later than this has waited for a processor. Timers alone are late by a millisecond or two.
+const LATE: Duration = Duration::from_millis(4);
+/// That halves the rate, down to this share. Each plan that is on time wins as much back.
+const LEAST_SHARE: f64 = 1.0 / 32.0;
+
 /// The sessions for which one node is the standby.
 #[derive(Debug, Clone)]
 pub struct Replication {
     chunk_size: ChunkSize,
     bytes_per_s: f64,
+    /// How much of that the processors have lately had time for.
+    share: f64,
     /// A token bucket. Chunks are copied whole, so it can be overdrawn.
     balance: f64,
     planned_at: Time,
@@ -79,7 +87,7 @@ impl Replication {
     pub fn new(now: Time, bytes_per_s: u64, chunk_size: ChunkSize) -> Self {
         let bytes_per_s = bytes_per_s as f64;
         let balance = bytes_per_s * BURST.as_secs_f64();
-        Self { chunk_size, bytes_per_s, balance, planned_at: now, sessions: BTreeMap::new() }
+        Self { chunk_size, bytes_per_s, share: 1.0, balance, planned_at: now, sessions: BTreeMap::new() }
     }
 
     /// Whether it is the standby of nothing.
@@ -99,6 +107,12 @@ impl Replication {
         standby || before.is_some()
     }
 
+    /// The timer for a plan has fired so much too late.
+    pub fn note_lag(&mut self, lag: Duration) {
+        let share = if lag > LATE { self.share / 2.0 } else { self.share + LEAST_SHARE };
+        self.share = share.clamp(LEAST_SHARE, 1.0);
+    }
+
     /// Spends `idle_bytes` of memory. `holding` gives `None` for a session that is at home here.
     pub fn plan(
         &mut self,
@@ -107,7 +121,7 @@ impl Replication {
         holding: impl Fn(&SessionId) -> Option<Holding>,
         seems_down: impl Fn(NodeId) -> bool,
     ) -> Plan {
-        let earned = self.bytes_per_s * now.since(self.planned_at).as_secs_f64();
+        let earned = self.share * self.bytes_per_s * now.since(self.planned_at).as_secs_f64();
         self.balance = (self.balance + earned).min(self.bytes_per_s * BURST.as_secs_f64());
         self.planned_at = now;
 
@@ -226,6 +240,19 @@ mod tests {
             }
         }
         assert!((117..=124).contains(&mib), "{mib}");
+    }
+
+    #[test]
+    fn the_rate_falls_while_plans_are_late_and_returns_once_they_are_not() {
+        let mut replication = offered(32 * MIB, &[("large", 1000)]);
+        let mut second = |number: u64, lag_ms| {
+            (0..40).for_each(|_| replication.note_lag(Duration::from_millis(lag_ms)));
+            let top_up = plan(&mut replication, 1000 * number, 2000, &[]).top_ups.remove(0);
+            let bytes = top_up.until_bytes;
+            replication.topped_up(top_up, bytes, bytes);
+            bytes / MIB
+        };
+        assert_eq!([second(0, 1), second(1, 10), second(2, 1)], [64, 1, 32]);
     }
 
     #[test]

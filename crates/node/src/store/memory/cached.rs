@@ -225,8 +225,9 @@ impl Memory {
 
     /// A chain on another node has inherited these chunks.
     pub(crate) fn note_duplicates(&self, chunks: &[ChunkId]) {
-        let (known, table) = (self.entries.borrow(), &mut self.residency.borrow_mut().table);
-        chunks.iter().filter_map(|chunk| known.get(chunk)).for_each(|entry| table.note_duplicate(*entry));
+        let (known, mut residency) = (self.entries.borrow(), self.residency.borrow_mut());
+        self.report_deliveries(&mut residency);
+        chunks.iter().filter_map(|chunk| known.get(chunk)).for_each(|entry| residency.note_duplicate(*entry));
     }
 
     /// The resident block of a chain that has `key` and a `score` above zero: the highest of the first few.
