@@ -557,9 +557,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
         match self.departures.under_way(now).map(|(_, due)| due.min(*since + DEPARTURE_WAIT)) {
             Some(until) if now < until => Some((Wait::Release, until)),
-            _ => self
-                .reason_to_wait(now, claim, *since, false)
-                .filter(|(reason, _)| *reason != Wait::Compaction),
+            _ => self.reason_to_wait(now, &with_room, *since, false),
         }
     }
 
