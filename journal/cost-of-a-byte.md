@@ -6,6 +6,15 @@ All figures are seconds of processor time for each GB (s/GB), on a virtual Zen 5
 So single passes are shares of a `perf` profile, and totals are ranges of alternating runs of `bench/real_turns.py`. "Before" is 79ff7620. The later builds have no LTO.
 **No wait was measured on a quiet machine.**
 
+The release's build of b0b959e5, which has all of this but RDMA's batches, gave these in one sitting at a load average of 90:
+
+| | s/GB | the goal | the wait, ms | the goal |
+|---|---|---|---|---|
+| 6.4 GB to a new host, all processes | 0.22, 0.33, 0.21 | 0.38 | 422 to 788 | 280 |
+| the same with TLS | 0.64, 0.53, 0.56 | 0.60 | 931 to 1,129 | 420 |
+| 1.3 GB from the drives, the nodes | 0.82, 0.92, 0.77, 0.59 | 0.5 | | |
+| 1.3 GB to the drives, the nodes | 1.01, 1.02, 1.08 | 0.9 | | |
+
 ## A fetch over TCP
 
 The limit is one pass by the kernel at each end, and one store: 0.25 s/GB for a bare `sendfile` into a buffer in cache, and 0.03 for stores past the cache.
