@@ -44,6 +44,9 @@ Wrong guesses: a function that `collective_rpc` runs is given a wrapper of the w
 | first token, 100,000 tokens that vLLM holds | 215, 130 | 262 (186 to 301), 248 (209 to 386) |
 | p99 gap between tokens, five arrivals a second | 39, 21 | 37.5, 25.5 |
 
+The second row cannot be measured on such a machine. With three engines taking 30 turns in rotation, the medians were 198 ms with us, and 183 and 197 for two without. The fastest turns were 114, 110 and 126.
+Timing the connector's own calls in four such turns gave 1 to 4 ms before the step, and under 0.5 ms in it. The third row is [now 8% over](lookups-between-steps.md#from-the-thread-that-reads-requests).
+
 ## Places, siblings and shares
 
 - A request that finds all sixteen places taken looks with a fetch limit of 0. If nothing is shed, that is its answer. A new prompt beside 24 slow fetches took 0.03 s, as alone, and had taken 4 s.

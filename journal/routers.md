@@ -52,6 +52,7 @@ The same run showed that the events' connection mapped all of the node's memory 
 
 The test of moves once saw a request go to the former engine. It waited until its own indexer had the events, which asks the engine's replay socket. The router has a subscription of its own, which its task reads when it next runs.
 Nothing ordered the two, and before that read the former engine scores 1.0 against nothing. The test now also waits until the router's log shows those batches applied. It still demands ten moves of ten, each at the first try.
+With the router paused during each move, 4 requests of 20 went to the former engine without that wait, and none of 20 with it.
 
 ## The picker
 

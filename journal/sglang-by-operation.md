@@ -24,7 +24,11 @@ The plugin already knew where each operation begins and ends. It now hands the b
 |---|---|---|
 | before, by the tester on another day | 1.0 to 1.2 | |
 | `page_first` | 0.14 to 0.20 | 0.21 to 0.28 |
+| the same, in a later run | 0.08 to 0.10, and once 0.75 | 0.19 to 0.21 |
 | `layer_first` | 0.30 to 0.39, and once 1.5 | 0.39 to 0.45 |
+| the same, in that later run | 0.14 to 0.20 | 0.24 to 0.33 |
+
+The later run froze Python's collector, as SGLang does. Each run had one slow load with as much processor time, a few seconds after the node's start. Its cause is not known.
 
 `layer_first` makes 12,000 views under the GIL. Gathering all 128 pages of a call before storing them took 2.3 s, mostly in fresh memory. Reusing 128 MiB takes 0.7.
 8,192 pages take as long with the earlier keys as without them.
