@@ -42,7 +42,7 @@ pub use marks::{
     Age, Ask, Claim, Eviction, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored,
     Tally, Witness, Witnesses,
 };
-pub use passes::{Due, Outline, Passes, Reminder, Unsettled};
+pub use passes::{Due, Outline, Passes, RECENT, Reminder, Unsettled};
 pub use planner::{
     Planner, is_leaving, layout_of, places_for_write, provisional_group, ring_from, stripe_of,
 };

@@ -20,7 +20,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// A chunk is checked after one to two of these, when the writes to its other holders have ended.
 const CHECK_PAUSE: Duration = PING_INTERVAL.saturating_mul(5);
 /// A fragment that is written so long after a free is erased within two minutes of that, since two censuses take 90 s at most.
-const RECENT: Duration = CHECK_PAUSE.saturating_mul(3);
+pub const RECENT: Duration = CHECK_PAUSE.saturating_mul(3);
 /// Tallies also differ while holders write, erase or evict. So that calls for a pass once they have stood for this long,
 const CALM: Duration = CHECK_PAUSE.saturating_mul(2);
 /// or else after this long. No pause before another try is longer.

@@ -21,8 +21,9 @@ use futures::stream::FuturesUnordered;
 use tensorkeel_core::{ChunkRef, DriveGroup, Namespace, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RecordKey,
-    Standing, Step, Stored, Tally, Target, Unsettled, Witness, Witnesses, by_lot, is_leaving, layout_of,
+    Condition, Due, Fragment, Goal, Inventory, Locations, Maker, Outline, PING_INTERVAL, Passes, RECENT,
+    RecordKey, Standing, Step, Stored, Tally, Target, Unsettled, Witness, Witnesses, by_lot, is_leaving,
+    layout_of,
 };
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::yield_now;
@@ -82,6 +83,8 @@ pub(super) struct Progress {
     /// When this life was first seen to lack what its mirrors have.
     behind_since: Cell<Option<Time>>,
     has_caught_up: Cell<bool>,
+    /// When the marks were last asked for on behalf of a repair.
+    refreshed_at: Cell<Option<Time>>,
 }
 
 struct Pass {
@@ -371,7 +374,8 @@ impl Reconciler {
     /// Settles `chunks` in their order, or leaves them for later.
     async fn visit(&self, chunks: Vec<Kept>, are_recent: bool, pass: &Pass) {
         let mut open = self.open_among(chunks, pass).await;
-        if !open.is_empty() && !are_recent && !pass.fresh_marks.initialized() {
+        if !open.is_empty() && !are_recent && !pass.fresh_marks.initialized() && !self.are_marks_recent() {
+            self.progress.refreshed_at.set(Some(self.groups.clock.now()));
             // Meanwhile, writes that were under way end too.
             pass.fresh_marks.get_or_init(|| self.marks.refresh()).await;
             open = self.open_among(open.into_iter().map(|(kept, ..)| kept).collect(), pass).await;
@@ -414,6 +418,12 @@ impl Reconciler {
             doubled -= recut;
             pass.pace(bytes, began.elapsed());
         }
+    }
+
+    /// A large cluster's passes share a refresh. After a wave of deaths all its holders make many, and each asks every owner.
+    fn are_marks_recent(&self) -> bool {
+        let is_recent = |at| self.groups.clock.now().since(at) <= RECENT;
+        self.groups.topology().is_large() && self.progress.refreshed_at.get().is_some_and(is_recent)
     }
 
     /// A chunk may have been freed or evicted while it waited for the others.
