@@ -1,7 +1,7 @@
 # Slow machines
 
 **Problem.** On 128 machines, of which some were slow, 1,152 hosts collapsed in four runs of five without any fault. Detours made up to 152,000 connections a second, and 36,076 turns failed. With detours off, none failed.
-[The manual](../docs/feedback.md) lists each reaction's budget as it is now. None of this has run on separate machines yet.
+[The manual](../docs/feedback.md) lists each reaction's budget as it is now. It has since [run on separate machines](a-second-fleet.md).
 
 ## The storm at will
 
