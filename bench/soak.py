@@ -93,7 +93,6 @@ def read_node(binary, process, command):
         "chunks": status["chunks"],
         "copies": status["home_sessions"] + status["spare_sessions"],
         "entries": status["directory_entries"],
-        "index_entries": status["index_entries"],
         "log_entries": status["log_entries"],
         "descriptors": descriptors,
     }

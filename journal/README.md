@@ -12,7 +12,7 @@ Decisions: [where its time goes](the-main-job.md), [tracing a request](tracing-a
 
 ## The directory
 
-Decisions: [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [gray failures](gray-failures.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [chains](chains.md), [plain puts](plain-puts.md), [a session's branches](branches.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md).
+Decisions: [leases and fencing](fencing.md), [stretching the lease](adaptive-lease.md), [who owns shards](choice-of-owners.md), [saving it](saving-the-directory.md), [recovering a lost shard's lists](recovered-lists.md), [gray failures](gray-failures.md), [stored formats](stored-formats.md), [freeing idle records](freeing-idle-records.md), [living without a clock](living-without-a-clock.md), [what it lists](content-addressed-runs.md), [finding a prefix](prefix-index.md), [one index of keys](one-index.md), [one sparse index](sparse-index.md), [chains](chains.md), [plain puts](plain-puts.md), [a session's branches](branches.md), [blocks that end with a session](attachments.md), [keeping keys findable](keeping-keys-findable.md), [policies](policies.md).
 
 **What its bugs taught.** Silence and refused connections prove nothing, about [a backup](bugs/lone-owner-loses-lists.md) or [a holder](bugs/one-reset-destroys-a-living-chain.md). A call that destroys must [name the exact life of its target](bugs/cancelled-free-hits-later-session.md). Hints that are pushed once get lost, so derive them from the records.
 

@@ -17,6 +17,13 @@ The limit is the chains' own: at most one dropped block for four that stay. It c
 The node decides, since only it knows which blocks are a hybrid's state or were lost, and it answers all ranks alike. It refuses before it takes the payload, and the turn then puts.
 The old tail becomes a chain by listing the same chunks, so nothing is copied or written.
 
+## What failed on the way
+
+An independent tester (a model) found two faults in the first build.
+
+- A home that had missed a free attached the freed tail to the name's next session. The chain now names the epoch that listed its chunks.
+- Nothing was kept from the first part of a chunk on, so a second rewind lost the first one's blocks. A part is now copied, and stays in memory only.
+
 ## What it costs, and what is not built
 
 - A short rewind takes one more commit, and still waits for both backups. One entry could do both, and would then remove nothing.

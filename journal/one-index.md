@@ -1,5 +1,7 @@
 # One index of keys
 
+[One sparse index](sparse-index.md) has since finished this.
+
 **Problem.** A put's writer pushed a hint for each key, once. Each way of losing that had its own cure: every holder scanned its memory, every owner
 [read all of its chains from the drives](bugs/one-death-reads-every-chain.md), and a sweep committed in every shard to learn which chains had ended. Named sessions have [a second index](prefix-index.md) and a second search.
 

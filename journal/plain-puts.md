@@ -55,5 +55,4 @@ The machine was busy with other builds, so only counts are given. Each is one ru
 ## What is left
 
 - The drop's fence, above. With it `prepare_branch`, `Origin`, `Command::Fence` and the drop's search for heirs would go.
-- A session's branches: the call that branches and removes nothing. Chains in a session's slot can carry them, but a move does not take those along yet.
-- A search that meets a paused owner, and not a dead one, still waits about a second before the key counts as absent.
+- Since built: [a session's branches](branches.md), and [a search that goes round a paused owner](sparse-index.md).

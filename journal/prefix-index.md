@@ -1,5 +1,7 @@
 # Finding a prefix by its keys
 
+[One sparse index](sparse-index.md) has since replaced this design.
+
 Engines without sessions name blocks only by key, and must find what any host has stored, by `put` or in a session. A turn has to
 stay one commit, and Harbor's 60 million session blocks must not become 60 million directory records.
 

@@ -6,4 +6,6 @@
 
 **Cause.** A search that ends within an earlier chunk [is led to the first four hosts](rewound-parent-hides-its-fork.md) of that chunk's first key.
 
-**Test.** `known_issues/forks-of-cut-parent-miss-a-chunk.py`, which is expected to fail. While the parent is whole, all 40 are found. No fix was tried.
+**Narrowed.** With [one index](../sparse-index.md), a search tries the first fork and the latest two. Another fork that alone has the chunk is still missed, as the manual says.
+
+**Test.** The story `what_the_later_of_many_forks_have_inherited_is_found_after_their_parent_is_cut`.

@@ -6,4 +6,6 @@
 
 **Cause.** A search [tries only a few such sessions](sessions-on-disk-hide-each-other.md).
 
-**Test.** `known_issues/same-keys-on-disk-hide-a-version.py`, which is expected to fail. With two sessions, both are found. No fix was tried.
+**Fix.** With [one index](../sparse-index.md), a search that the first sessions have failed tries up to 256 more.
+
+**Test.** The story `each_of_many_sessions_on_the_drives_with_the_same_keys_is_found_by_its_versions`.

@@ -109,6 +109,7 @@ class Cache:
         buffers: Iterable[Buffer],
         after: bytes | None,
         freed_with: tuple[str, str] | None,
+        each_key: bool,
         timeout: float | None,
     ) -> Call[list[bytes]]: ...
     def resolve(

@@ -102,6 +102,9 @@ class Cache(CacheHandle):
         # and no other put shares it (journal/plain-puts.md). Use it for blocks that must not outlive the
         # session. The gain was not measured.
         freed_with: tuple[str, str] | None = None,
+        # This lets other hosts find any block by its key alone. Off because a hint then takes about 50 bytes
+        # for each block. Use it if queries may begin in the middle of a put (journal/sparse-index.md).
+        each_key: bool = False,
         timeout: float | None = None,
     ) -> list[bytes]:
         """Stores each block unless its key has one, and returns the version that each key then has.
@@ -115,8 +118,11 @@ class Cache(CacheHandle):
         ``freed_with`` is the namespace and the name of a session that has been opened. Its `free` removes
         what this stores. Each key then gets this version, beside any that other puts have given it, and
         ``after`` is ignored. The session is that of this cache's tenant.
+
+        Of a put that continues a prefix, only some keys are indexed. With ``each_key`` all are, so that
+        other hosts also find a few keys from its middle.
         """
-        return self._native.put(keys, buffers, after, freed_with, timeout).wait()
+        return self._native.put(keys, buffers, after, freed_with, each_key, timeout).wait()
 
     def resolve(
         self,

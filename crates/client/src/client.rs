@@ -47,6 +47,8 @@ pub struct Client {
     pub(crate) state: u32,
     /// Its appends leave other conversations their blocks.
     pub(crate) branches: bool,
+    /// Its puts index each key.
+    pub(crate) each_key: bool,
     /// When it hashes what it is given.
     pub(crate) checking: Checking,
 }
@@ -99,6 +101,7 @@ impl Client {
             is_apart: false,
             state: 0,
             branches: false,
+            each_key: false,
             checking: Checking::Upfront,
         })
     }
@@ -195,6 +198,10 @@ impl Client {
 
     pub(crate) fn with_state(&self, state: u32) -> Self {
         Self { state, ..self.clone() }
+    }
+
+    pub(crate) fn with_each_key(&self) -> Self {
+        Self { each_key: true, ..self.clone() }
     }
 
     pub(crate) fn branching(&self) -> Self {

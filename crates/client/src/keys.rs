@@ -32,6 +32,17 @@ impl Cache {
         self.put_with(after, blocks, None).await
     }
 
+    // This lets other hosts find any block by its key alone. Off because a hint then takes about 50 bytes for each
+    // block. Use it if queries may begin in the middle of a put (journal/sparse-index.md).
+    /// The same cache, whose puts index each of their keys.
+    ///
+    /// Of a put that continues a prefix, other hosts otherwise find a block only through an earlier key of that put, or
+    /// through one of the later keys that are sampled.
+    #[must_use]
+    pub fn with_each_key(&self) -> Self {
+        self.with_client(self.client.with_each_key())
+    }
+
     // This lets a free remove what was put for its session. Off because each hit then takes a commit,
     // and no other put shares it (journal/plain-puts.md). Use it for blocks that must not outlive the
     // session. The gain was not measured.
@@ -59,7 +70,8 @@ impl Cache {
         let (deadline, namespace) = (self.client.deadline(), self.namespace().clone());
         let unsent = Unsent::new(namespace.clone(), self.client.part, blocks)?;
         let after = after.map(|key| self.client.part.stored_key(key)).transpose()?;
-        let request = |new| JointWrite::Put(Put { namespace, after, new, attachment });
+        let request =
+            |new| JointWrite::Put(Put { namespace, after, new, attachment, each_key: self.client.each_key });
         let (_, response) =
             unsent.send(self.client.connection(deadline).await?, deadline, None, request).await?;
         answered!(response, Response::Versions(versions) => versions)
@@ -67,7 +79,7 @@ impl Cache {
 
     /// The longest prefix of `keys` that can be had from any host, pinned in local memory.
     ///
-    /// A key that was put is found wherever it stands in `keys`. A session's blocks are found at the
+    /// A key that was put is found wherever it stands in `keys`: see [`Self::with_each_key`]. A session's blocks are found at the
     /// positions that they have in the session.
     pub async fn resolve(&self, keys: impl Into<KeyList>) -> Result<Blocks> {
         let keys = keys.into();

@@ -166,6 +166,14 @@ impl SessionId {
         KeyId(XxHash3_64::oneshot_with_seed(seed, self.name.as_str().as_bytes()))
     }
 
+    /// What stands for it in the index of keys. It falls in the same slot.
+    pub fn record_key(&self) -> KeyId {
+        match self.reserved_key() {
+            Some(key) if self.is_recovered() => KeyId::in_slot(key.slot(), self.hash_key().0 as u32),
+            chain => chain.unwrap_or_else(|| self.hash_key()),
+        }
+    }
+
     /// Where the session falls among the shards.
     pub fn slot(&self) -> Slot {
         self.reserved_key()

@@ -77,7 +77,6 @@ impl Admin {
             directory_entries: directory.owned().map(|load| load.entries as u64).sum(),
             log_entries: directory.owned().map(|load| load.log_entries as u64).sum(),
             indexed_keys: self.prefixes.indexed_keys(),
-            index_entries: self.prefixes.index_entries(),
             directory_requests: directory.requests() + self.prefixes.lookups(),
             takeovers: directory.takeovers(),
             saved_shards: tally.saved_shards,

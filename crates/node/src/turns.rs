@@ -1,8 +1,7 @@
 //! An engine's calls about sessions, and all that follows from them in the rest of the node.
 //!
 //! [`Sessions`] knows nothing of load, of planned spares or of finding blocks by key. Whatever must hear of an open
-//! or an append is told here. The one exception is [`Prefixes`]'s index entries, which follow every change of a copy through
-//! [`Sessions::watch`]. With those, this is the list of what a turn pays for.
+//! or an append is told here. So this is the list of what a turn pays for.
 
 use std::rc::Rc;
 
@@ -93,7 +92,12 @@ impl Turns {
             SessionRequest::Read(session, limit) => {
                 sessions.read(engine, &session, purpose(limit), deadline).await.map(Response::View)
             }
-            SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
+            SessionRequest::Fork(fork) => {
+                let child = SessionId { name: fork.child.clone(), namespace: fork.parent.namespace.clone() };
+                let handle = sessions.fork(fork, deadline).await?;
+                self.prefixes.announce_fork(&child);
+                Ok(Response::Session(handle))
+            }
             SessionRequest::Free(session, incarnation) => {
                 let standing = sessions.free_incarnation(&session, incarnation, deadline).await?;
                 Ok(standing.map_or(Response::Done, Response::Session))
@@ -141,13 +145,17 @@ impl Turns {
 
     async fn append(&self, engine: &Engine, append: Append, deadline: Instant) -> Result<Handle> {
         let bytes = append.new.blocks.iter().map(|block| u64::from(block.len)).sum();
-        let session = append.session.clone();
+        let (session, at, new) = (append.session.clone(), append.at, &append.new.blocks);
+        let last = new.len().saturating_sub(append.state as usize).checked_sub(1);
+        let ends = last.map(|last| [0, last].map(|it| (at.saturating_add(it as u32), new[it].key.clone())));
         let (handle, milestone) = self.sessions.append(engine, append, deadline).await?;
         milestone.into_iter().for_each(|it| self.prefixes.keep_milestone(&session, it));
         self.gauges.turn(&session);
         self.spares.appended(&session, bytes);
         // The only follower that the engine waits for: its next request may go to any host, with these keys.
-        self.prefixes.make_findable(&session).await;
+        if let Some(ends) = ends {
+            self.prefixes.announce_append(&session, ends).await;
+        }
         Ok(handle)
     }
 }

@@ -160,10 +160,12 @@ impl Cache {
         buffers: &Bound<'_, PyAny>,
         after: Option<&Bound<'_, PyAny>>,
         freed_with: Option<(String, String)>,
+        each_key: bool,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let after = after.map(arguments::key).transpose()?;
         let (cache, (blocks, borrowed)) = (self.within(timeout)?, arguments::new_blocks(keys, buffers)?);
+        let cache = if each_key { cache.with_each_key() } else { cache };
         let put = async move {
             match freed_with {
                 Some((namespace, name)) => cache.put_for(&namespace, &name, blocks).await,

@@ -338,18 +338,21 @@ pub struct Links {
     pub indexes: Vec<u64>,
 }
 
-/// The keys of some consecutive blocks of a chain.
+/// The keys of some blocks of a record.
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct Keys {
-    /// The key after which the chain is named.
+    /// The key that stands for the record. For a chain, it is the one after which that is named.
     #[prost(fixed64, tag = "1")]
-    pub chain: u64,
-    /// The position of the first.
+    pub record: u64,
+    /// The position from which they are counted.
     #[prost(uint32, tag = "2")]
     pub first: u32,
     /// The upper six bytes of each one's id, big-endian, or zeros where that is not known.
     #[prost(bytes, tag = "3")]
     pub fingerprints: Vec<u8>,
+    /// How many blocks are left out before each. Before format 12 none were, and this is empty.
+    #[prost(uint32, repeated, tag = "4")]
+    pub gaps: Vec<u32>,
 }
 
 /// The parts of a file, each decoded when it is asked for.

@@ -71,10 +71,11 @@ class Cache(CacheHandle):
         *,
         after: bytes | None = None,
         freed_with: tuple[str, str] | None = None,
+        each_key: bool = False,
         timeout: float | None = None,
     ) -> list[bytes]:
         """See `tensorkeel.Cache.put`."""
-        return await complete(self._native.put(keys, buffers, after, freed_with, timeout))
+        return await complete(self._native.put(keys, buffers, after, freed_with, each_key, timeout))
 
     async def resolve(
         self,

@@ -206,7 +206,7 @@ class TensorkeelAdapter(L2AdapterInterface):
 
     def _put(self, namespace: str, blocks: dict[bytes, Any], after: bytes | None) -> bool:
         def put(cache: tk.Cache) -> list[bytes]:
-            return cache.put(blocks, blocks.values(), after=after, timeout=self._layer.timeout)
+            return cache.put(blocks, blocks.values(), after=after, each_key=True, timeout=self._layer.timeout)
 
         return bool(self._layer.write(namespace, put))
 

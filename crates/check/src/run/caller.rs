@@ -167,10 +167,10 @@ impl Caller<'_> {
         let (new, versions) = self.payload(keys.iter().copied(), &blocks);
         let short = |versions: &Vec<Version>| versions.iter().map(contents::fingerprint).collect();
         let op = Op::Put { after, keys: keys.to_vec(), blocks, versions: short(&versions) };
-        self.call(op, self.cache().put_after(after.map(contents::key), new), |won| {
-            Answer::Versions(short(won))
-        })
-        .await
+        let is_dense = keys.first().is_some_and(|key| contents::is_indexed_alone(*key));
+        let cache = if is_dense { self.cache().with_each_key() } else { self.cache().clone() };
+        self.call(op, cache.put_after(after.map(contents::key), new), |won| Answer::Versions(short(won)))
+            .await
     }
 
     pub(super) async fn prefix_len(&self, numbers: &[u64]) -> Result<u32> {

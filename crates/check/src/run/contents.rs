@@ -34,6 +34,11 @@ pub(super) fn put_key(chain: u32, position: u32) -> u64 {
     PUT_KEYS | u64::from(chain) << 16 | u64::from(position)
 }
 
+/// Whether the puts of this key's conversation index each of their keys. Half do.
+pub(super) fn is_indexed_alone(put_key: u64) -> bool {
+    put_key >> 16 & 1 == 1
+}
+
 /// A key that no session or chain has.
 pub(super) fn ballast_key(host: usize, position: u32) -> u64 {
     BALLAST_KEYS | (host as u64) << 32 | u64::from(position)

@@ -146,7 +146,7 @@ impl<'a> Conversation<'a> {
     async fn ask_from_the_middle(&mut self, rng: &mut SmallRng) -> Result<()> {
         let now = self.stage.now();
         let indexed = self.keys.iter().take_while(|(.., stored)| stored + INDEXED_AFTER < now).count();
-        if indexed == 0 {
+        if indexed == 0 || !contents::is_indexed_alone(contents::put_key(self.chain, 0)) {
             return Ok(());
         }
         // Mostly the latest, which have had the least time.

@@ -50,9 +50,7 @@ pub struct NodeStatus {
     pub directory_entries: u64,
     /// Entries in the logs of the shards owned: those that are uncommitted, or that a backup has yet to be sent.
     pub log_entries: u64,
-    /// Keys in the shards owned that lead to a session.
-    pub index_entries: u64,
-    /// Keys that were put, and for which its part of the key index has a hint.
+    /// The hints in its part of the index of keys.
     pub indexed_keys: u64,
     /// Directory requests served as an owner.
     pub directory_requests: u64,

@@ -33,6 +33,8 @@ pub struct Put {
     pub new: NewBlocks,
     /// The session whose free removes what this stores, unless another put has wanted that too.
     pub attachment: Option<Attachment>,
+    /// Each block is to be found by its key alone, although these continue a prefix.
+    pub each_key: bool,
 }
 
 /// The session for which blocks are put.

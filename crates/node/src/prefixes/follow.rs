@@ -1,42 +1,46 @@
-//! Finds the chains that continue a search, and fetches the chunks of them that it needs.
+//! Fetches the chunks that a search needs of the chains to which it has been led.
 //!
-//! The owner of the next key's shard has been told the chain of a put that began there, and knows a moment later that of any key. If
-//! much is absent, some later keys are looked up too. Those lead straight to the conversation's latest chain, which lists
-//! all that came before it. A chain lists each chunk's first key, so what is needed shows without asking a holder.
+//! A conversation's latest chain lists all that came before it. It lists each chunk's first key, so what is needed shows
+//! without asking a holder. Only a chunk that the query enters midway needs the position in a hint.
 
 use std::collections::BTreeMap;
-use std::iter::successors;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
 use tensorkeel_core::{ChunkId, ChunkRef, Error, Key, KeyHash, KeyId, SessionId, Version};
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::state::Place;
+use tensorkeel_protocol::state::is_sampled;
 use tokio::time::sleep;
 
+use super::leads::Lead;
 use super::search::Search;
 use crate::sessions::Fetching;
 use crate::store::{Arrival, FetchError};
 
 /// A chain's shard has so long to list it, before its group is asked for signs of life.
 const LATE_LIST: Duration = Duration::from_secs(1);
-/// Where chains are short, each round looks up four times as many keys as the last, up to this many.
-const MAX_WINDOW: usize = 256;
-/// Later keys are looked up only if fewer than this many have been found for each that is absent.
-const FOUND_PER_ABSENT: usize = 4;
-/// How far before the end the last of those is. The very last keys are usually new.
-const LAST_PROBE: usize = 24;
 
-/// What a search has tried of chains.
+/// What a search has tried.
 #[derive(Default)]
 pub(super) struct Followed {
-    rounds: u32,
+    /// How often chains have taken it further.
+    pub(super) rounds: u32,
+    /// The chains to which its blocks were put have failed it, so it tries those that have inherited them too.
+    pub(super) wants_heirs: bool,
+    /// The position for which it has asked for more sessions than a lookup names.
+    pub(super) crowd_at: Option<usize>,
+    /// That for whose key's owner it has waited.
+    pub(super) insisted_at: Option<usize>,
+    /// The keys of sessions, each with a position from which it does not go on.
+    pub(super) tried: HashSet<(KeyId, usize)>,
     /// Its place among the turns in flight. The deepest chain of its first round stands for the conversation.
     admitted: Option<Fetching>,
-    /// It only counts, and has met a chain or a session that a fetch would have used.
-    pub(super) has_counted: bool,
+    /// It has found more than the chains here had.
+    pub(super) has_gone_on: bool,
+    /// The chunks that have been asked whether they have the key at a position, and their answers.
+    guesses: BTreeMap<(ChunkId, usize), bool>,
     listed: HashSet<KeyId>,
     /// Those of them that had a copy here then. One without bytes is cleared away after a second.
     copied: HashSet<KeyId>,
@@ -49,9 +53,6 @@ pub(super) struct Followed {
     /// The blocks that chunks elsewhere have, if nothing is fetched. They have versions if the query has.
     described: HashSet<(Key, Option<Version>)>,
 }
-
-/// A chain that may continue the search, with the positions that the next key has in it and in the query.
-type Leads = Vec<(KeyId, Vec<(u32, usize)>)>;
 
 impl Followed {
     pub(super) fn has_ticket(&self) -> bool {
@@ -72,11 +73,13 @@ impl Followed {
 impl Search<'_> {
     /// One round. Returns whether another may find more.
     pub(super) async fn follow_chains(&mut self) -> bool {
-        let (start, leads) = (self.len, self.leads().await);
-        self.followed.has_counted |= !self.will_fetch && !leads.is_empty();
+        let (start, leads) = (self.len, self.chain_leads());
+        if leads.is_empty() {
+            return false;
+        }
         let chain = |head| SessionId::chain(&self.query.namespace, head);
-        let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));
-        let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
+        let unlisted = leads.iter().filter(|lead| self.followed.listed.insert(lead.chain));
+        let unlisted = Vec::from_iter(unlisted.map(|lead| chain(lead.chain)));
         let list = async |chain: &SessionId| {
             // If the shard does not answer, an earlier copy here may still do.
             self.list(chain).await;
@@ -86,9 +89,9 @@ impl Search<'_> {
         let copied = join_all(unlisted.iter().map(list)).await;
         self.followed.copied.extend(copied.into_iter().flatten());
 
-        if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
-        {
-            let (fetching, in_use) = self.prefixes.sessions.enter_search(&chain(*head), self.reach() as u32);
+        if self.will_fetch && self.followed.admitted.is_none() {
+            let (fetching, in_use) =
+                self.prefixes.sessions.enter_search(&chain(leads[0].chain), self.reach() as u32);
             let has_let_go = fetching.is_waiting() && self.let_go();
             let admitted = self.prefixes.sessions.admit_search(&fetching, self.purpose, self.deadline).await;
             let Some(purpose) = admitted else {
@@ -105,9 +108,9 @@ impl Search<'_> {
         }
 
         let mut tried = Vec::new();
-        for (head, middles) in &leads {
-            self.list_again_if_cleared(*head).await;
-            tried.extend(self.request(*head, middles).await.into_iter().map(|chunk| (*head, chunk)));
+        for lead in &leads {
+            self.list_again_if_cleared(lead.chain).await;
+            tried.extend(self.request(lead).await.into_iter().map(|chunk| (lead.chain, chunk)));
         }
         self.walk().await;
         while let Some((_, (_, arrival))) = self.followed.requested.range(start..=self.len).next_back()
@@ -118,6 +121,8 @@ impl Search<'_> {
             self.is_shed = matches!(arrival.wait().await, Err(FetchError::Shed));
             self.walk().await;
         }
+        self.followed.rounds += u32::from(self.len > start);
+        self.followed.has_gone_on |= self.len > start;
         let last = self.followed.requested.range(start..=self.len).next_back();
         if let Some(Err(FetchError::Full)) = last.and_then(|(_, (_, arrival))| arrival.as_ref()?.peek()) {
             self.is_full = true;
@@ -139,18 +144,6 @@ impl Search<'_> {
         let known_failures = self.followed.failed.len();
         self.followed.failed.extend(failed);
         self.len > start || self.followed.failed.len() > known_failures
-    }
-
-    /// Nothing has led to the next key. Makes sure that its shard has said so, and returns whether it has a lead after all.
-    ///
-    /// If no shard says, the key is absent. A put of it needs no particular shard, and harms no version that it does not see.
-    pub(super) async fn confirm_absence(&mut self) -> bool {
-        if self.listings.get(&self.len).is_none_or(|listing| listing.is_current) {
-            return false;
-        }
-        let (namespace, key) = (&self.query.namespace, self.key_at(self.len));
-        let listing = Box::pin(self.prefixes.insist(namespace, key, self.deadline)).await;
-        listing.map(|listing| self.listings.insert(self.len, listing)).is_ok()
     }
 
     /// Brings the copy of `chain` up to date. Returns whether its shard has answered.
@@ -178,70 +171,49 @@ impl Search<'_> {
         }
     }
 
-    /// The chains to try, the deepest first.
-    async fn leads(&mut self) -> Leads {
-        let (next, query) = (self.len, self.query);
-        let window = MAX_WINDOW.min(1 << (2 * self.followed.rounds.saturating_sub(1)).min(16));
-        self.followed.rounds += 1;
-        let near = next..query.keys.len().min(next + window);
-        self.look_up(near.chain(self.head_to_look_up()).chain(self.probes())).await;
-
-        let mut leads = Leads::new();
-        let mut add = |chain, middle: Option<(u32, usize)>| {
-            let known = leads.iter().position(|(known, _)| *known == chain).unwrap_or_else(|| {
-                leads.push((chain, Vec::new()));
-                leads.len() - 1
-            });
-            leads[known].1.extend(middle);
-        };
-        for (&position, listing) in self.listings.range(next..).rev() {
-            for &Place { chain, position: in_chain } in &listing.places {
-                add(chain, (position == next).then_some((in_chain, next)));
-            }
-        }
-        self.listings
-            .range(next..)
-            .filter_map(|(_, listing)| listing.chain)
-            .for_each(|chain| add(chain, None));
-        // A named session has led past the first key, at which a longer put may begin.
-        let memory = self.prefixes.store.memory();
-        let has_passed = || memory.find_key(&query.namespace, query.keys[0].as_bytes(), |_, _| 1).is_none();
-        let head = self.listings.get(&0).filter(|_| next > 0 && self.followed.rounds == 1 && has_passed());
-        head.and_then(|listing| listing.chain).into_iter().for_each(|it| add(it, Some((next as u32, next))));
-        self.last_chain().into_iter().for_each(|chain| add(chain, None));
-        leads
-    }
-
     /// The furthest that it can get, as far as its lookups show.
     fn reach(&self) -> usize {
         let later = self.listings.range(self.len..).rev();
+        // Only a sampled key is sure to have a hint if it has been put.
         let unknown = later.take_while(|(_, listing)| listing.chain.is_none() && listing.places.is_empty());
+        let unknown = unknown.filter(|(position, _)| is_sampled(self.key_at(**position)));
         unknown.last().map_or(self.query.keys.len(), |(position, _)| *position)
     }
 
-    /// Some later positions, most of them near the end. Each costs a question, so a turn at home has none.
-    fn probes(&self) -> impl Iterator<Item = usize> + use<> {
-        let (found, len) = (self.len, self.query.keys.len());
-        let nearest = (found < FOUND_PER_ABSENT * (len - found)).then_some(LAST_PROBE);
-        let distances = successors(nearest, |distance| Some(4 * distance));
-        distances.take_while(move |distance| found + distance < len).map(move |distance| len - distance)
+    /// Whether a chunk in the copy of `chain` begins with the next key.
+    pub(super) fn lists_next(&self, chain: &SessionId) -> bool {
+        let next = KeyHash::of(self.query.keys[self.len].as_bytes());
+        self.prefixes.sessions.lists(chain, |chunk| chunk.first_key == next)
     }
 
-    /// The chain of the last chunk that was found, if its copy here goes on with the next key.
-    fn last_chain(&self) -> Option<KeyId> {
-        let chain = self.prefixes.store.memory().last_user(self.parts.last()?.0.id())?;
-        let next = KeyHash::of(self.query.keys[self.len].as_bytes());
-        chain.as_chain().filter(|_| self.prefixes.sessions.lists(&chain, |chunk| chunk.first_key == next))
+    /// The index of the chunk of `chain` that has the next key after its first, if `lead` shows one.
+    async fn middle(&mut self, chain: &SessionId, lead: &Lead) -> Option<usize> {
+        let (sessions, next) = (&self.prefixes.sessions, self.len);
+        let index = sessions.chunk_at(chain, lead.position?)?;
+        if !lead.is_guess {
+            return Some(index);
+        } else if self.lists_next(chain) {
+            return None;
+        }
+        // The chain may have gone another way, and a chunk is too large to fetch in vain.
+        let wants = sessions.locate(chain, |at, _| at == index);
+        let guess = (wants.first()?.chunk.id, next);
+        if self.will_fetch && !self.followed.guesses.contains_key(&guess) {
+            let blocks = self.prefixes.store.describe(&wants).await.pop().flatten();
+            let has_next = blocks.is_some_and(|all| all.iter().any(|it| it.key == self.query.keys[next]));
+            self.followed.guesses.insert(guess, has_next);
+        }
+        (self.followed.guesses.get(&guess) != Some(&false)).then_some(index)
     }
 
     /// Fetches or describes the chunks of a chain that the query needs, and says which those were.
-    async fn request(&mut self, head: KeyId, middles: &[(u32, usize)]) -> Vec<ChunkId> {
-        let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
-        let chunk_at = |position| prefixes.sessions.look_at(&chain, |copy| Some(copy?.locate(position)?.0));
-        let by_index = middles.iter().filter_map(|&(in_chain, next)| Some((chunk_at(in_chain)?, next)));
-        let (mut positions, middles) = (Vec::new(), HashMap::from_iter(by_index));
+    async fn request(&mut self, lead: &Lead) -> Vec<ChunkId> {
+        let (prefixes, head, mut positions) = (self.prefixes, lead.chain, Vec::new());
+        let chain = SessionId::chain(&self.query.namespace, head);
+        let middle = Box::pin(self.middle(&chain, lead)).await;
         let is_needed = |index, chunk: &ChunkRef| {
-            let position = middles.get(&index).copied().or_else(|| self.position_of(chunk.first_key));
+            let position =
+                if middle == Some(index) { Some(self.len) } else { self.position_of(chunk.first_key) };
             // The same chunk is asked for again, since this chain may know other holders.
             let is_open = |position: &usize| {
                 self.followed.requested.get(position).is_none_or(|(id, _)| *id == chunk.id)

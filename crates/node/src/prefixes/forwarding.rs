@@ -1,4 +1,4 @@
-//! Brings parcels from the owners of chains to the owners of keys in few messages.
+//! Brings parcels from the owners of records to the owners of keys in few messages.
 //!
 //! The keys of one put belong to as many owners. So parcels go in two steps: a publisher sends them to a few
 //! *forwarders*, each of which stands for a part of the owners and passes on what all publishers have sent. A part's

@@ -1,6 +1,6 @@
 //! An owner's hints, in 16 bytes each.
 //!
-//! There is a hint for each block, so their size counts. They lie in short sorted lists that grow by an eighth at a
+//! There is a hint for each chunk and more, so their size counts. They lie in short sorted lists that grow by an eighth at a
 //! time, since a hash table would be a third empty on average.
 
 use std::cell::{Cell, RefCell};
@@ -8,9 +8,8 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tensorkeel_core::{KeyId, Slot};
-use tensorkeel_protocol::state::{Fingerprint, Hint, Place};
+use tensorkeel_protocol::state::{Fingerprint, Hint, Kind, Place};
 use tokio::task::yield_now;
 
 use super::key_index::MAX_BATCH;
@@ -18,10 +17,11 @@ use super::key_index::MAX_BATCH;
 /// A fingerprint leaves out so many low bits of its key's id. The next ones choose its bucket.
 const UNUSED_BITS: u32 = 16;
 const BUCKET_BITS: u32 = 12;
-/// The hint of a block beyond a record's first 268 million has a wrong position, which costs a miss.
-const POSITION_MASK: u64 = (1 << (UNUSED_BITS + BUCKET_BITS)) - 1;
-/// A lookup gives so many of a key's latest places, and its first, which is usually that of its put.
-const LATEST_PLACES: usize = 2;
+/// So these are free for the kind and the position.
+const LOW_MASK: u64 = (1 << (UNUSED_BITS + BUCKET_BITS)) - 1;
+/// The hint of a block beyond a record's first 67 million has a wrong position, which costs a miss.
+const POSITION_BITS: u32 = UNUSED_BITS + BUCKET_BITS - 2;
+const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
 
 /// A set of hints.
 #[derive(Default)]
@@ -36,25 +36,25 @@ pub(super) struct Bucket(u16);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Packed {
-    /// The high bits of the key, and below them the position.
-    key_and_position: u64,
-    chain: KeyId,
+    /// The high bits of the key, then the kind, then the position. A bucket is sorted by the first two.
+    bits: u64,
+    record: KeyId,
 }
 
 impl HintTable {
-    /// Some places of `key`, the latest first.
-    pub(super) fn get(&self, key: Fingerprint) -> SmallVec<[Place; 1]> {
+    /// So many of the `latest` places of a kind that `key` has, and then its first.
+    pub(super) fn get(&self, key: Fingerprint, kind: Kind, latest: usize) -> Vec<Place> {
         let buckets = self.buckets.borrow();
         let hints = buckets.get(&Bucket::of(key)).map_or(&[][..], Vec::as_slice);
-        let [first, others @ ..] = &hints[of_key(hints, key)] else { return SmallVec::new() };
-        others.iter().rev().take(LATEST_PLACES).chain([first]).map(Packed::place).collect()
+        let [first, others @ ..] = &hints[of_key(hints, key, kind)] else { return Default::default() };
+        others.iter().rev().take(latest).chain([first]).map(Packed::place).collect()
     }
 
     /// Returns whether it is new.
     pub(super) fn insert(&self, hint: Hint) -> bool {
         let mut buckets = self.buckets.borrow_mut();
         let hints = buckets.entry(Bucket::of(hint.key)).or_default();
-        let known = of_key(hints, hint.key);
+        let known = of_key(hints, hint.key, hint.place.kind);
         if hints[known.clone()].contains(&Packed::of(hint)) {
             return false;
         }
@@ -69,7 +69,11 @@ impl HintTable {
     /// Returns whether it was there.
     pub(super) fn remove(&self, hint: Hint) -> bool {
         let before = self.len();
-        self.retain_in(Bucket::of(hint.key), |hints| of_key(hints, hint.key), |known| known != hint);
+        self.retain_in(
+            Bucket::of(hint.key),
+            |hints| of_key(hints, hint.key, hint.place.kind),
+            |known| known != hint,
+        );
         self.len() < before
     }
 
@@ -125,41 +129,44 @@ impl HintTable {
 
 impl Bucket {
     fn of(key: Fingerprint) -> Self {
-        Self(((key.id().0 & POSITION_MASK) >> UNUSED_BITS) as u16)
+        Self(((key.id().0 & LOW_MASK) >> UNUSED_BITS) as u16)
     }
 }
 
 impl Packed {
     fn of(Hint { key, place }: Hint) -> Self {
-        let position = u64::from(place.position) & POSITION_MASK;
-        Self { key_and_position: key.id().0 & !POSITION_MASK | position, chain: place.chain }
-    }
-
-    fn key_bits(&self) -> u64 {
-        self.key_and_position & !POSITION_MASK
+        Self {
+            bits: order(key.id(), place.kind) | u64::from(place.position) & POSITION_MASK,
+            record: place.record,
+        }
     }
 
     fn place(&self) -> Place {
-        Place { chain: self.chain, position: (self.key_and_position & POSITION_MASK) as u32 }
+        let kind = Kind::ALL[((self.bits & LOW_MASK) >> POSITION_BITS) as usize];
+        Place { record: self.record, kind, position: (self.bits & POSITION_MASK) as u32 }
     }
 
     fn hint(&self, bucket: Bucket) -> Hint {
-        let key = KeyId(self.key_bits() | u64::from(bucket.0) << UNUSED_BITS);
+        let key = KeyId(self.bits & !LOW_MASK | u64::from(bucket.0) << UNUSED_BITS);
         Hint { key: Fingerprint::of(key), place: self.place() }
     }
 }
 
-fn of_key(hints: &[Packed], key: Fingerprint) -> Range<usize> {
-    between(hints, key.id(), key.id())
+fn order(key: KeyId, kind: Kind) -> u64 {
+    key.0 & !LOW_MASK | (kind as u64) << POSITION_BITS
+}
+
+fn of_key(hints: &[Packed], key: Fingerprint, kind: Kind) -> Range<usize> {
+    between(hints, order(key.id(), kind), order(key.id(), kind) | POSITION_MASK)
 }
 
 fn in_span(hints: &[Packed], (first, last): (Slot, Slot)) -> Range<usize> {
-    between(hints, KeyId::in_slot(first, 0), KeyId::in_slot(last, u32::MAX))
+    between(hints, KeyId::in_slot(first, 0).0, KeyId::in_slot(last, u32::MAX).0)
 }
 
-fn between(hints: &[Packed], first: KeyId, last: KeyId) -> Range<usize> {
-    let start = hints.partition_point(|hint| hint.key_bits() < first.0 & !POSITION_MASK);
-    start..start + hints[start..].iter().take_while(|hint| hint.key_bits() <= last.0).count()
+fn between(hints: &[Packed], first: u64, last: u64) -> Range<usize> {
+    let start = hints.partition_point(|hint| hint.bits < first);
+    start..start + hints[start..].partition_point(|hint| hint.bits <= last)
 }
 
 fn headroom(len: usize) -> usize {
@@ -174,13 +181,20 @@ mod tests {
 
     fn hint(number: u32) -> Hint {
         let id = |number: u32| KeyId(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        Hint { key: Fingerprint::of(id(number)), place: Place { chain: id(number / 10), position: number } }
+        Hint {
+            key: Fingerprint::of(id(number)),
+            place: Place { record: id(number / 10), kind: Kind::Chain, position: number },
+        }
     }
 
     fn table(len: u32) -> HintTable {
         let table = HintTable::default();
         assert!((0..len).all(|number| table.insert(hint(number))));
         table
+    }
+
+    fn places(table: &HintTable, key: Fingerprint) -> Vec<Place> {
+        table.get(key, Kind::Chain, 2)
     }
 
     fn is_in_span(hint: &Hint) -> bool {
@@ -193,7 +207,7 @@ mod tests {
         assert!(!table.insert(hint(7)) && table.remove(hint(8)) && !table.remove(hint(8)));
 
         assert_eq!(table.len(), 149_999);
-        assert_eq!([7, 8].map(|number| table.get(hint(number).key).to_vec()), [vec![hint(7).place], vec![]]);
+        assert_eq!([7, 8].map(|number| places(&table, hint(number).key)), [vec![hint(7).place], vec![]]);
         let room: usize = table.buckets.borrow().values().map(Vec::capacity).sum();
         assert!(room * size_of::<Packed>() < 20 * table.len(), "{room}");
     }
@@ -202,10 +216,13 @@ mod tests {
     fn a_key_of_many_chains_gives_its_first_place_and_its_latest() {
         let (table, key) = (table(20_000), hint(7).key);
         assert!([100, 200, 300, 400].into_iter().all(|number| table.insert(Hint { key, ..hint(number) })));
-        assert_eq!(table.get(key)[..], [400, 300, 7].map(|number| hint(number).place));
+        let session = Place { kind: Kind::Session, ..hint(500).place };
+        assert!(table.insert(Hint { key, place: session }));
+        assert_eq!(table.get(key, Kind::Session, 2), [session]);
+        assert_eq!(places(&table, key), [400, 300, 7].map(|number| hint(number).place));
 
         assert!([7, 400].into_iter().all(|number| table.remove(Hint { key, ..hint(number) })));
-        assert_eq!(table.get(key)[..], [300, 200, 100].map(|number| hint(number).place));
+        assert_eq!(places(&table, key), [300, 200, 100].map(|number| hint(number).place));
     }
 
     #[test]
@@ -228,6 +245,6 @@ mod tests {
 
         table.retain(SPAN, |_| false).await;
 
-        assert!((0..20_000).map(hint).all(|hint| table.get(hint.key).is_empty() == is_in_span(&hint)));
+        assert!((0..20_000).map(hint).all(|hint| places(&table, hint.key).is_empty() == is_in_span(&hint)));
     }
 }

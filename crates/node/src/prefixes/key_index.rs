@@ -1,10 +1,10 @@
-//! Finds the chain of any key that was put, so that a key can be asked for alone or from the middle of a put.
+//! Finds the records that have a key, be they chains or sessions.
 //!
-//! The index is made of hints, which the `publisher` derives from the directory. They name chains and not nodes, so a
+//! The index is made of hints, which the `publisher` derives from the directory. They name records and not nodes, so a
 //! conversation that moves changes none. A wrong one costs a read of the directory, and a lost one a miss.
 //!
 //! The owner of a key's shard keeps its hints, so one lookup tells all about the key. This is that owner's side. Two
-//! shortcuts only make hints come sooner: a writer *announces* the first key of its put, and a node
+//! shortcuts only make hints come sooner: a writer *announces* the first key of what it has written, and a node
 //! that is asked to take a shard *copies* its hints first.
 
 use std::cell::RefCell;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tensorkeel_core::{Error, KeyId, NodeId, Result, ShardConfig, frame};
-use tensorkeel_protocol::state::{Fingerprint, Place};
+use tensorkeel_protocol::state::{Fingerprint, Hint, Kind, Place};
 use tokio::sync::{Mutex, MutexGuard, Notify, mpsc};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep};
@@ -34,16 +34,18 @@ const MAX_DELIVERIES: usize = 1024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long after its last page a copy is kept up to date. By then the shard has changed hands and every publisher knows.
 const COPY_LIFETIME: Duration = Duration::from_secs(10);
-/// An announced hint is kept for once or twice this long, which outlasts a takeover of its chain's shard.
+/// An announced hint is kept for once or twice this long, which outlasts a takeover of its record's shard.
 const ANNOUNCED_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A put that has been announced has landed within this time, unless something is wrong.
 pub(super) const LANDING_TIME: Duration = Duration::from_millis(100);
-/// So many of the chains that are announced for one key are kept: the first ones, and the latest.
-const MAX_ANNOUNCED: usize = 3;
+/// A lookup gives so many of the latest places of each kind, and the first, which is usually that of the writer.
+pub(super) const LATEST_PLACES: usize = 2;
+/// A search that all of those have failed gets so many. No more are kept of those that are announced for a key.
+pub(super) const MAX_CROWD: usize = 256;
 
-/// The chains that have been announced for a key, each with the time of its first word.
-type Announced = SmallVec<[(KeyId, Instant); 1]>;
+/// The places that have been announced for a key, each with the time of its first word.
+type Announced = SmallVec<[(Place, Instant); 1]>;
 
 /// The hints that this node keeps.
 pub(super) struct KeyIndex {
@@ -84,15 +86,18 @@ impl KeyIndex {
         this
     }
 
-    /// Some places of `key`, the latest first.
-    pub(super) fn get(&self, key: KeyId) -> SmallVec<[Place; 1]> {
-        let key = Fingerprint::of(key);
-        let mut places = self.table.get(key);
-        for &(chain, _) in self.announced.borrow().iter().rev().filter_map(|all| all.get(&key)).flatten() {
-            if places.iter().all(|place| place.chain != chain) {
-                // A chunk begins with the key, so it shows without a position.
-                places.insert(0, Place { chain, position: u32::MAX });
-            }
+    /// The `latest` places of each kind that `key` has, and its first: of those announced, and then of those published.
+    pub(super) fn get(&self, key: KeyId, latest: usize) -> Vec<Place> {
+        let (key, announced, mut places) = (Fingerprint::of(key), self.announced.borrow(), Vec::new());
+        let words =
+            || announced.iter().rev().filter_map(|all| all.get(&key)).flatten().map(|(place, _)| *place);
+        for kind in Kind::ALL {
+            let published = self.table.get(key, kind, latest);
+            let mut words = words().filter(|word| word.kind == kind);
+            let first = words.next();
+            let is_new = |word: &Place| published.iter().all(|known| known.record != word.record);
+            places.extend(words.rev().take(latest).chain(first).filter(is_new));
+            places.extend(published);
         }
         places
     }
@@ -116,18 +121,20 @@ impl KeyIndex {
     pub(super) fn landing(&self, key: KeyId) -> Option<KeyId> {
         let announced = self.announced.borrow();
         let mut words = announced.iter().rev().filter_map(|all| all.get(&Fingerprint::of(key))).flatten();
-        words.find(|(_, since)| since.elapsed() < LANDING_TIME).map(|(chain, _)| *chain)
+        words
+            .find(|(it, since)| it.kind == Kind::Chain && since.elapsed() < LANDING_TIME)
+            .map(|(it, _)| it.record)
     }
 
-    /// Puts that begin at these keys go to these chains.
-    pub(super) fn take_announced(&self, words: &[(Fingerprint, KeyId)]) {
-        self.pass_on(words, |(key, _)| Some(*key), Question::Announced);
+    /// Keeps these hints until they have been published.
+    pub(super) fn take_announced(&self, words: &[Hint]) {
+        self.pass_on(words, |hint| Some(hint.key), Question::Announced);
         let [newer, _] = &mut *self.announced.borrow_mut();
-        for &(key, chain) in words {
-            let chains = newer.entry(key).or_default();
-            if chains.iter().all(|(known, _)| *known != chain) {
-                chains.truncate(MAX_ANNOUNCED - 1);
-                chains.push((chain, Instant::now()));
+        for &Hint { key, place } in words {
+            let places = newer.entry(key).or_default();
+            if places.iter().all(|(known, _)| *known != place) {
+                places.truncate(MAX_CROWD - 1);
+                places.push((place, Instant::now()));
             }
         }
         self.is_untidy.notify_one();
@@ -164,8 +171,9 @@ impl KeyIndex {
         if first == Bucket::default() {
             let announced = self.announced.borrow();
             let all = announced.iter().rev().flatten().filter(|(key, _)| keys.contains(&key.id()));
-            let words = all.flat_map(|(key, chains)| chains.iter().map(|(chain, _)| (*key, *chain)));
-            self.pass_on(&Vec::from_iter(words), |(key, _)| Some(*key), Question::Announced);
+            let words =
+                all.flat_map(|(&key, places)| places.iter().map(move |&(place, _)| Hint { key, place }));
+            self.pass_on(&Vec::from_iter(words), |hint| Some(hint.key), Question::Announced);
         }
         let (hints, next) = self.table.page((keys.start().slot(), keys.end().slot()), first, MAX_BATCH);
         Answer::Page(hints, next)

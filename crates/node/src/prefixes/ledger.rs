@@ -8,7 +8,7 @@ use super::hint_table::HintTable;
 use super::message::{Checksum, Pair, Parcel, Total, Update};
 use super::shard_map::ShardMap;
 
-/// The numbers of a shard of chains and a shard of keys.
+/// The numbers of a shard of records and a shard of keys.
 type Numbers = (usize, usize);
 
 /// What is known about one [`HintTable`], which only this may change.
@@ -19,7 +19,7 @@ pub(super) struct Ledger {
     sums: HashMap<Numbers, u64>,
     /// The digests of the restatements under way.
     restated: HashMap<Numbers, Vec<u64>>,
-    /// The latest epoch in which each shard's chains were published, by its first slot.
+    /// The latest epoch in which each shard's records were published, by its first slot.
     epochs: HashMap<Slot, u64>,
     /// The number of each publisher's last parcel.
     last_parcels: HashMap<NodeId, u64>,
@@ -63,7 +63,7 @@ impl Ledger {
             Update::Remove(hint) if table.remove(hint) => self.add_to_sum(hint, hint.digest().wrapping_neg()),
             Update::Remove(_) => {}
             Update::Total(ref total) => {
-                total.chains.iter().for_each(|&(first, epoch)| _ = self.note_epoch(first, epoch))
+                total.records.iter().for_each(|&(first, epoch)| _ = self.note_epoch(first, epoch))
             }
             Update::Restate(hint) => {
                 self.insert(table, hint);
@@ -75,8 +75,8 @@ impl Ledger {
     }
 
     pub(super) fn agrees_with(&self, me: NodeId, total: &Total) -> bool {
-        let chains = || total.chains.iter().map(|(first, _)| self.shards.number_at(*first));
-        let pairs = self.shards.owned_by(me).flat_map(|keys| chains().map(move |chains| (chains, keys)));
+        let records = || total.records.iter().map(|(first, _)| self.shards.number_at(*first));
+        let pairs = self.shards.owned_by(me).flat_map(|keys| records().map(move |records| (records, keys)));
         pairs.filter_map(|pair| self.sums.get(&pair).copied()).fold(0, u64::wrapping_add) == total.sum
     }
 
@@ -102,9 +102,9 @@ impl Ledger {
     async fn check(&mut self, table: &HintTable, me: NodeId, checksum: &Checksum) -> Option<Pair> {
         let &Checksum { pair, epoch, sum, ends_restatement } = checksum;
         // Whichever of the two has missed a split or a takeover will hear of it, and the checks go on.
-        let numbers = (self.shards.number_of(pair.chains)?, self.shards.number_of(pair.keys)?);
+        let numbers = (self.shards.number_of(pair.records)?, self.shards.number_of(pair.keys)?);
         let restated = self.restated.remove(&numbers).unwrap_or_default();
-        let is_latest = self.note_epoch(pair.chains.0, epoch);
+        let is_latest = self.note_epoch(pair.records.0, epoch);
         let agrees = self.sums.get(&numbers).copied().unwrap_or(0) == sum;
         if agrees || !is_latest || self.shards.owner(numbers.1) != Some(me) {
             return None;
@@ -124,7 +124,7 @@ impl Ledger {
         None
     }
 
-    /// Returns whether no later one has published that shard's chains.
+    /// Returns whether no later one has published that shard's records.
     fn note_epoch(&mut self, first: Slot, epoch: u64) -> bool {
         let latest = self.epochs.entry(first).or_default();
         *latest = epoch.max(*latest);
@@ -147,6 +147,6 @@ impl Ledger {
     }
 
     fn numbers(&self, hint: Hint) -> Numbers {
-        (self.shards.number_at(hint.place.chain.slot()), self.shards.number_at(hint.key.slot()))
+        (self.shards.number_at(hint.place.record.slot()), self.shards.number_at(hint.key.slot()))
     }
 }

@@ -3,7 +3,8 @@
 //! Only an owner that still takes writes is sure to know of the latest put, and only an owner has hints. So a lookup that
 //! meets a handover waits for its end. Backups are asked if the owner fails.
 //!
-//! A listing that is not current gives leads, but never shows that a key is absent. Whoever needs to know that *insists*.
+//! A listing that is not current gives leads, but does not show that a key is absent. A search then *insists*. It mostly
+//! does not if the owner is silent: a put needs no particular shard, and harms no version that it does not see.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Prefixes;
+use super::key_index::LATEST_PLACES;
 use super::message::{Answer, Listing, Question};
 
 /// How long each member of a shard's group is waited for, and a handover since it first held this node up.
@@ -37,6 +39,8 @@ struct Lookup<'a> {
     keys: &'a [KeyId],
     /// The best answer so far for each key.
     listings: Vec<Option<Listing>>,
+    /// For each, whether its owner has answered the last question.
+    has_answered: Vec<bool>,
 }
 
 impl Prefixes {
@@ -48,14 +52,14 @@ impl Prefixes {
             unanswered.filter_map(|at| Some((at, self.directory.stand_in(namespace, keys[at])?))).unzip();
         if !names.is_empty() {
             for (at, listing) in places.into_iter().zip(Box::pin(self.ask_shards(namespace, &names)).await) {
-                listings[at].places.extend(listing.chain.map(|chain| Place { chain, position: u32::MAX }));
+                listings[at].places.extend(listing.chain.map(Place::somewhere_in));
             }
         }
         listings
     }
 
     async fn ask_shards(&self, namespace: &Namespace, keys: &[KeyId]) -> Vec<Listing> {
-        let mut lookup = Lookup { prefixes: self, namespace, keys, listings: vec![None; keys.len()] };
+        let mut lookup = Lookup::new(self, namespace, keys);
         let mut outdated = lookup.ask(0, 0..keys.len(), TIMEOUT).await;
         for _ in 0..MAX_HANDOVERS {
             if outdated.is_empty() {
@@ -72,7 +76,19 @@ impl Prefixes {
             }
             Box::pin(lookup.ask(seat, open, TIMEOUT)).await;
         }
-        lookup.listings.into_iter().map(Option::unwrap_or_default).collect()
+        let listings = lookup.listings.into_iter().zip(lookup.has_answered);
+        listings
+            .map(|(it, has_answered)| Listing { is_silent: !has_answered, ..it.unwrap_or_default() })
+            .collect()
+    }
+
+    /// More of the sessions that have `key` than a lookup names, the latest first.
+    pub(super) async fn crowd_at(&self, key: KeyId) -> Vec<Place> {
+        let Some(owner) = self.owner_of(key) else { return Vec::new() };
+        match self.peers.ask(owner, Question::Crowd(key), TIMEOUT).await {
+            Ok(Answer::Crowd(places)) => places,
+            _ => Vec::new(),
+        }
     }
 
     /// The current listing of `key`. It waits for a slow owner or for its successor, but not for a shard that is down.
@@ -85,7 +101,7 @@ impl Prefixes {
         let attempts = async {
             loop {
                 self.follow_shard(namespace, key).await.ok()?.ok()?;
-                let mut lookup = Lookup { prefixes: self, namespace, keys: &[key], listings: vec![None] };
+                let mut lookup = Lookup::new(self, namespace, std::slice::from_ref(&key));
                 lookup.ask(0, [0], INSISTENT_TIMEOUT).await;
                 if let Some(listing) = lookup.listings.remove(0).filter(|it| it.is_current) {
                     return Some(listing);
@@ -148,14 +164,25 @@ impl Prefixes {
     pub(super) fn listing(&self, namespace: &Namespace, key: KeyId) -> Option<Listing> {
         let machine = self.directory.machine();
         let shard = machine.topology().shard_at(key.slot())?;
-        let chain = machine.state_of(shard)?.session(&SessionId::chain(namespace, key)).map(|_| key);
+        let state = machine.state_of(shard)?;
+        let chain = state.session(&SessionId::chain(namespace, key)).map(|_| key);
         let is_current = shard.owner == self.peers.me() && machine.state_at(key.slot()).is_some();
-        let (nodes, is_crowded) = self.prefix_index.borrow().get(key);
-        Some(Listing { chain, places: self.key_index.get(key), nodes, is_crowded, is_current })
+        let (session, places) = (state.keys().name_of(key).cloned(), self.key_index.get(key, LATEST_PLACES));
+        Some(Listing { chain, session, places, is_current, is_silent: false })
     }
 }
 
-impl Lookup<'_> {
+impl<'a> Lookup<'a> {
+    fn new(prefixes: &'a Prefixes, namespace: &'a Namespace, keys: &'a [KeyId]) -> Self {
+        Self {
+            prefixes,
+            namespace,
+            keys,
+            listings: vec![None; keys.len()],
+            has_answered: vec![false; keys.len()],
+        }
+    }
+
     /// Asks the members in `seat` for the keys at `places`. Returns those whose answers may be out of date.
     async fn ask(
         &mut self,
@@ -180,6 +207,9 @@ impl Lookup<'_> {
         });
         let mut outdated = Vec::new();
         for (places, answer) in join_all(questions).await {
+            if seat == 0 {
+                places.iter().for_each(|place| self.has_answered[*place] = answer.is_ok());
+            }
             let Ok(Answer::Listings(found)) = answer else { continue };
             for (place, listing) in places.into_iter().zip(found) {
                 outdated.extend(listing.as_ref().is_none_or(|it| !it.is_current).then_some(place));

@@ -4,10 +4,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tensorkeel_core::engine::Query;
 use tensorkeel_core::{ChunkId, KeyId, Name, Namespace, NodeId, SessionId, Slot, Stamp};
-use tensorkeel_protocol::state::{Fingerprint, Hint, Place};
+use tensorkeel_protocol::state::{Hint, Kind, Place};
 
 use super::hint_table::Bucket;
 
@@ -24,26 +22,16 @@ pub(super) enum Question {
     Missed(NodeId),
     /// To a publisher: in the parcel with this number, the checksums of these pairs differed. State all of their hints again.
     Restate(u64, Vec<Pair>),
-    /// To the owner of these keys: chunks that begin with them have gone to these chains.
-    Announced(Vec<(Fingerprint, KeyId)>),
+    /// To the owner of these keys: these hints are about to be published.
+    Announced(Vec<Hint>),
     /// To the owner of these keys, from its successor: give me their hints from here on, and all changes that come later.
     CopyHints(RangeInclusive<KeyId>, Bucket),
     /// Those changes.
     Copied(Vec<Update>),
-    /// To the owner of these keys in this epoch: each has become an index entry here, or has ceased to be one.
-    IndexEntries { epoch: u64, keys: Vec<(KeyId, bool)> },
-    /// From an owner: a lookup of these index entries may not lead to you. Each says whether it now leaves you out.
-    Crowded(Vec<(KeyId, bool)>),
     /// To the home of these chunks: a new chain here keeps them too.
     Inherited(Vec<ChunkId>),
-    /// Which of your sessions begin with these keys?
-    Match(Query),
-    /// Its answer shows that all that was sent before it has arrived.
-    Ping,
-    /// To the owner of a crowded index entry: which are all of its nodes?
+    /// To the owner of a crowded key: which other sessions have it?
     Crowd(KeyId),
-    /// As `Match`, but first ask the drives which of their blocks they still have, from this position on.
-    MatchReadable(Query, u32),
     /// To the owner of this key: a put that begins at it goes to this chain.
     Put(Namespace, KeyId, KeyId),
     /// To a backup of a silent shard: when was this session created?
@@ -55,12 +43,11 @@ pub(super) enum Question {
 pub(super) enum Answer {
     /// `None` for a key whose shard the node does not keep.
     Listings(Vec<Option<Listing>>),
-    Matches(Vec<Match>),
     /// Some hints, and where the next begin.
     Page(Vec<Hint>, Option<Bucket>),
     Noted,
-    /// The earliest first.
-    Crowd(Vec<NodeId>),
+    /// The latest first.
+    Crowd(Vec<Place>),
     /// The chains that had the key of a put before its word, the earliest first, and the one that may be getting it just now.
     Rivals(Vec<KeyId>, Option<KeyId>),
     Incarnation(Option<Stamp>),
@@ -71,14 +58,21 @@ pub(super) enum Answer {
 pub(super) struct Listing {
     /// The chain that is named after it.
     pub(super) chain: Option<KeyId>,
-    /// Its hints in the key index, the latest first.
-    pub(super) places: SmallVec<[Place; 1]>,
-    /// Some nodes with a session that is indexed at it.
-    pub(super) nodes: SmallVec<[NodeId; 1]>,
-    /// There are more.
-    pub(super) is_crowded: bool,
+    /// The session for whose record it stands.
+    pub(super) session: Option<Name>,
+    /// Some of its hints. Of each kind the latest come first.
+    pub(super) places: Vec<Place>,
     /// It comes from an owner that still takes writes. Any other member may not know of the latest put.
     pub(super) is_current: bool,
+    /// That owner has not answered.
+    #[serde(skip)]
+    pub(super) is_silent: bool,
+}
+
+impl Listing {
+    pub(super) fn of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &Place> {
+        self.places.iter().filter(move |place| place.kind == kind)
+    }
 }
 
 /// What one publisher has for one owner of keys.
@@ -107,14 +101,14 @@ pub(super) enum Update {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Total {
     /// The first slot and the epoch of each of the publisher's shards.
-    pub(super) chains: Vec<(Slot, u64)>,
+    pub(super) records: Vec<(Slot, u64)>,
     pub(super) sum: u64,
 }
 
-/// The hints that lead from the keys of one shard to the chains of another. Each is given by its first and last slot.
+/// The hints that lead from the keys of one shard to the records of another. Each is given by its first and last slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Pair {
-    pub(super) chains: (Slot, Slot),
+    pub(super) records: (Slot, Slot),
     pub(super) keys: (Slot, Slot),
 }
 
@@ -122,19 +116,8 @@ pub(super) struct Pair {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Checksum {
     pub(super) pair: Pair,
-    /// That of the chains' shard, so that a deposed owner is not believed.
+    /// That of the records' shard, so that a deposed owner is not believed.
     pub(super) epoch: u64,
     pub(super) sum: u64,
     pub(super) ends_restatement: bool,
-}
-
-/// A session that begins with the first `blocks` blocks of a query.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Match {
-    pub(super) session: Name,
-    pub(super) blocks: u32,
-    /// Some of them are on disk, where not every key was compared. So there may be fewer.
-    pub(super) is_on_disk: bool,
-    /// Even of the chunk with the last of them, only the first key was.
-    pub(super) is_guess: bool,
 }

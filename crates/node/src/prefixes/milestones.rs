@@ -31,6 +31,6 @@ impl Prefixes {
     async fn put_milestone(&self, to: Attachment, (chunks, anchor): Milestone) -> Result<()> {
         let (namespace, deadline) = (to.session.namespace.clone(), Instant::now() + MILESTONE_TIME);
         let sealed = (chunks.iter().flat_map(Chunk::infos).collect(), chunks);
-        self.put_sealed(namespace, None, sealed, (Some(to), Some(anchor)), deadline).await.map(drop)
+        self.put_sealed(namespace, (None, false), sealed, (Some(to), Some(anchor)), deadline).await.map(drop)
     }
 }

@@ -44,7 +44,7 @@ pub(super) struct Publisher {
     has_work: Notify,
 }
 
-/// What has been sent of one shard's chains.
+/// What has been sent of one shard's records.
 struct Published {
     span: (Slot, Slot),
     epoch: u64,
@@ -144,8 +144,8 @@ impl Publisher {
             for owner in due {
                 let numbers = Vec::from_iter(shards.owned_by(owner));
                 let sums = published.values().flat_map(|shard| numbers.iter().map(|to| shard.sums[*to]));
-                let chains = published.iter().map(|(first, shard)| (*first, shard.epoch)).collect();
-                let total = Total { chains, sum: sums.fold(0, u64::wrapping_add) };
+                let records = published.iter().map(|(first, shard)| (*first, shard.epoch)).collect();
+                let total = Total { records, sum: sums.fold(0, u64::wrapping_add) };
                 outbox.push(&shards, numbers[0], Update::Total(Box::new(total))).await;
             }
             outbox.flush(&shards).await;
@@ -194,11 +194,12 @@ impl Published {
         }
     }
 
-    /// Sends all hints of those `pairs` whose chains are these.
+    /// Sends all hints of those `pairs` whose records are these.
     async fn restate(&mut self, pairs: &[(Pair, u64)], shards: &ShardMap, outbox: &mut Outbox) {
-        let asked = pairs.iter().filter(|(pair, _)| pair.chains == self.span).filter_map(|(pair, parcel)| {
-            shards.number_of(pair.keys).filter(|to| *parcel > self.restated_in[*to])
-        });
+        let asked =
+            pairs.iter().filter(|(pair, _)| pair.records == self.span).filter_map(|(pair, parcel)| {
+                shards.number_of(pair.keys).filter(|to| *parcel > self.restated_in[*to])
+            });
         let asked = BTreeSet::from_iter(asked);
         if asked.is_empty() {
             return;
@@ -221,7 +222,7 @@ impl Published {
     }
 
     fn checksum(&self, shards: &ShardMap, to: usize, ends_restatement: bool) -> Update {
-        let pair = Pair { chains: self.span, keys: shards.span(to) };
+        let pair = Pair { records: self.span, keys: shards.span(to) };
         Update::Check(Box::new(Checksum { pair, epoch: self.epoch, sum: self.sums[to], ends_restatement }))
     }
 }

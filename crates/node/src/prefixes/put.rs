@@ -29,6 +29,8 @@ pub(super) struct Piece<'a> {
     pub(super) namespace: &'a Namespace,
     after: Option<&'a Key>,
     pub(super) blocks: &'a [BlockInfo],
+    /// The index gets all of their keys.
+    pub(super) each_key: bool,
     pub(super) deadline: Instant,
 }
 
@@ -50,7 +52,7 @@ impl Piece<'_> {
 
 impl Prefixes {
     pub(super) async fn put(&self, engine: &Engine, put: Put, deadline: Instant) -> Result<Vec<Version>> {
-        let Put { namespace, after, new, attachment } = put;
+        let Put { namespace, after, new, attachment, each_key } = put;
         if attachment.as_ref().is_some_and(|it| it.session.as_chain().is_some()) {
             return Err(Error::Invalid("that session's name is reserved for blocks that were put".into()));
         }
@@ -62,17 +64,21 @@ impl Prefixes {
         let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, 0, deadline).await?;
-        self.put_sealed(namespace, after, (blocks, chunks), (attachment, None), deadline).await
+        self.put_sealed(namespace, (after, each_key), (blocks, chunks), (attachment, None), deadline).await
     }
 
     pub(super) async fn put_sealed(
         &self,
         namespace: Namespace,
-        after: Option<Key>,
+        (after, each_key): (Option<Key>, bool),
         (blocks, chunks): (Vec<BlockInfo>, Vec<Chunk>),
         (attachment, anchor): (Option<Attachment>, Option<Anchor>),
         deadline: Instant,
     ) -> Result<Vec<Version>> {
+        // Blocks that follow nothing may be no conversation, and be asked for in any order.
+        let was_missed =
+            |first: &BlockInfo| self.recent.borrow().has(KeyId::of(&namespace, first.key.as_bytes()));
+        let each_key = each_key || after.is_none() && !blocks.first().is_some_and(was_missed);
         let repeats = earlier_places(&blocks);
         let (mut versions, mut has_stored) = (Vec::with_capacity(blocks.len()), false);
         while let start = versions.len()
@@ -83,7 +89,7 @@ impl Prefixes {
                 continue;
             }
             let after = start.checked_sub(1).map_or(after.as_ref(), |last| Some(&blocks[last].key));
-            let rest = Piece { namespace: &namespace, after, blocks: &blocks[start..], deadline };
+            let rest = Piece { namespace: &namespace, after, blocks: &blocks[start..], each_key, deadline };
             let outcome = async {
                 let mut _lock = None;
                 if attachment.is_none() {

@@ -45,6 +45,10 @@ impl<T> Recent<T> {
         self.notes.insert(key, note);
     }
 
+    pub(super) fn has(&self, key: KeyId) -> bool {
+        self.notes.contains_key(&key)
+    }
+
     pub(super) fn take(&mut self, key: KeyId) -> Option<T> {
         self.notes.remove(&key)
     }

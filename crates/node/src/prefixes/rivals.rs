@@ -3,21 +3,26 @@
 //! A put tells the owner of its first key which chain it goes to. That word is not logged. It makes the put findable at
 //! once, and its answer names the other chains that have the key. The put takes the versions of one that can give them.
 //! Whatever is silent counts as absent.
+//!
+//! A session's first blocks are announced likewise, so that they are found before their hints are published. It has no rivals.
 
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::{KeyHash, KeyId, Namespace, NodeId, Result, SessionId, Version};
-use tensorkeel_protocol::state::Fingerprint;
+use futures::future::join_all;
+use tensorkeel_core::{Key, KeyHash, KeyId, Namespace, NodeId, Result, SessionId, Version};
+use tensorkeel_protocol::state::{Fingerprint, Hint, Kind, Place};
 use tokio::time::{Instant, sleep_until};
 
 use super::Prefixes;
-use super::key_index::LANDING_TIME;
-use super::message::{Answer, Question};
+use super::key_index::{LANDING_TIME, LATEST_PLACES};
+use super::message::{Answer, Listing, Question};
 use super::put::Piece;
 
 /// How long a put waits for the owner of its first key.
 pub(super) const WORD_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long a session's first append waits for the owners of its first and last key.
+const SESSION_WORD_TIMEOUT: Duration = Duration::from_millis(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
 impl Prefixes {
@@ -59,23 +64,58 @@ impl Prefixes {
 
     /// Says that a chunk of `chain` begins with `key`, and waits for nothing.
     pub(super) fn announce_later(&self, key: KeyId, chain: &SessionId) {
-        if let Some((owner, head)) = self.owner_of(key).zip(chain.as_chain()) {
-            self.peers.tell(owner, Question::Announced(vec![(Fingerprint::of(key), head)]));
+        chain.as_chain().into_iter().for_each(|head| self.tell_owner(hint(key, Place::somewhere_in(head))));
+    }
+
+    /// Says that `session` has been forked here.
+    pub(crate) fn announce_fork(&self, session: &SessionId) {
+        if let Some((head, _)) = self.sessions.origin_of(session) {
+            self.tell_owner(hint(head, Place { kind: Kind::Fork, ..place_in(session, 0) }));
         }
     }
 
-    fn owner_of(&self, key: KeyId) -> Option<NodeId> {
+    /// Says that `session` has got the blocks between these, if they are its first own. Later ones are found through them.
+    pub(crate) async fn announce_append(&self, session: &SessionId, ends: [(u32, Key); 2]) {
+        let (at, count) = (ends[0].0, 1 + usize::from(ends[0].0 < ends[1].0));
+        if self.sessions.origin_of(session).is_none_or(|(_, inherited)| at > inherited) {
+            return;
+        }
+        let hints = ends[..count].iter().map(|(position, key)| {
+            hint(KeyId::of(&session.namespace, key.as_bytes()), place_in(session, *position))
+        });
+        // A fork is found by way of its parent, which takes longer than its own word needs to arrive.
+        if at > 0 {
+            return hints.for_each(|hint| self.tell_owner(hint));
+        }
+        let ask = async |hint: Hint| {
+            let owner = self.owner_of(hint.key.id())?;
+            self.peers.ask(owner, Question::Announced(vec![hint]), SESSION_WORD_TIMEOUT).await.ok()
+        };
+        join_all(hints.map(ask)).await;
+    }
+
+    fn tell_owner(&self, hint: Hint) {
+        if let Some(owner) = self.owner_of(hint.key.id()) {
+            self.peers.tell(owner, Question::Announced(vec![hint]));
+        }
+    }
+
+    pub(super) fn owner_of(&self, key: KeyId) -> Option<NodeId> {
         self.directory.machine().topology().shard_at(key.slot()).map(|shard| shard.owner)
     }
 
     /// The owner's side of [`Self::announce`].
     pub(super) fn take_word(&self, namespace: &Namespace, key: KeyId, chain: KeyId) -> Answer {
-        let mut rivals = Vec::from_iter(self.listing(namespace, key).and_then(|listing| listing.chain));
-        for place in self.key_index.get(key).into_iter().rev() {
-            rivals.extend((!rivals.contains(&place.chain)).then_some(place.chain));
+        let listing = self.listing(namespace, key).unwrap_or_else(|| Listing {
+            places: self.key_index.get(key, LATEST_PLACES),
+            ..Listing::default()
+        });
+        let mut rivals = Vec::from_iter(listing.chain);
+        for place in [Kind::Chain, Kind::Heir].into_iter().flat_map(|kind| listing.of(kind).rev()) {
+            rivals.extend((!rivals.contains(&place.record)).then_some(place.record));
         }
         let landing = self.key_index.landing(key);
-        self.key_index.take_announced(&[(Fingerprint::of(key), chain)]);
+        self.key_index.take_announced(&[hint(key, Place::somewhere_in(chain))]);
         Answer::Rivals(rivals, landing)
     }
 
@@ -138,4 +178,12 @@ impl Prefixes {
         self.sessions.note_put(chain, &Vec::from_iter(wants.iter().map(|want| want.chunk)), &[]);
         Ok(Some(versions))
     }
+}
+
+fn hint(key: KeyId, place: Place) -> Hint {
+    Hint { key: Fingerprint::of(key), place }
+}
+
+fn place_in(session: &SessionId, position: u32) -> Place {
+    Place { record: session.record_key(), kind: Kind::Session, position }
 }

@@ -1,12 +1,12 @@
 //! Finds the longest prefix of some keys: its blocks, or only its length.
 //!
-//! It takes what is in memory here, which asks nobody. At the first key that is not, it looks for chains (`follow`)
-//! and then for named sessions (`matching`) that go on, and starts again from there. Whatever cannot be had is a
+//! It takes what is in memory here, which asks nobody. At the first key that is not, it asks the index for
+//! records that go on (`leads`), takes their chunks, and starts again from there. Whatever cannot be had is a
 //! miss and ends the prefix. It is marked as shed if the block may exist: after a timeout or in overload. A silent shard has nothing. Memory that others have pinned is no
 //! miss: the search waits for it, and then fails as `Full`, unless that too is overload.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,32 +14,31 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tensorkeel_core::engine::{Query, Rank, View};
-use tensorkeel_core::{Error, Key, KeyHash, KeyId, NodeId, Result};
+use tensorkeel_core::{Error, Key, KeyHash, KeyId, Result};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::state::Kind;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Prefixes;
 use super::follow::Followed;
-use super::message::{Listing, Match};
+use super::message::Listing;
 use super::recent::Found;
 use crate::engines::{Engine, Feed, Gate, Missed, Refusal, Seat};
 use crate::history::Note;
 use crate::sessions::{Confirmations, InUse, Part};
 use crate::store::{Purpose, Ticket};
 
-/// The most keys that are looked up at once.
-pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
+/// The most chunks that are confirmed at once.
+const MAX_CONFIRMED: usize = 1024;
 /// How long a search keeps the control thread before it lets others run.
-pub(super) const SLICE: Duration = Duration::from_millis(1);
+const SLICE: Duration = Duration::from_millis(1);
 /// How long it waits for room for its next block,
 const ROOM_WAIT: Duration = Duration::from_secs(4);
 /// and between two attempts.
 const ROOM_RETRY: Duration = Duration::from_millis(100);
 /// How long it waits at its start for a reservation that needs the memory of views.
 const YIELD_WAIT: Duration = Duration::from_secs(2);
-/// How many moves of a session it follows.
-const MAX_MOVES: u32 = 3;
 /// A count whose caller has over this many blocks for each that it would miss is that of an ordinary turn,
 const FOUND_PER_MISSED: usize = 4;
 /// and waits only so long for other hosts, which may have nothing to do with it.
@@ -75,8 +74,6 @@ pub(super) struct Search<'a> {
     /// What has been looked up, by position.
     pub(super) listings: BTreeMap<usize, Listing>,
     pub(super) followed: Followed,
-    /// Each match on disk that has been proposed, and by whom.
-    pub(super) claims: Vec<(NodeId, Match)>,
     confirmations: Confirmations,
     /// Some of its blocks were put for a session that may have been freed.
     is_stale: bool,
@@ -191,14 +188,13 @@ impl Prefixes {
             sessions,
             listings,
             followed,
-            claims: Vec::new(),
             confirmations: Confirmations::default(),
             is_stale: false,
             is_recovered: false,
             positions,
         };
         if !will_fetch && query.known > 0 {
-            (search.len, search.followed.has_counted) = (query.keys.len().min(query.known as usize), true);
+            search.len = query.keys.len().min(query.known as usize);
         }
         search.walk().await;
         if search.is_done() {
@@ -261,41 +257,34 @@ impl Search<'_> {
 
     /// Goes on until nothing leads further, or the next block is shed or finds no room.
     async fn follow_leads(&mut self) {
-        let matches = self.prefixes.local_matches(self.query, self.deadline).await;
-        self.note_claims(self.prefixes.peers.me(), &matches);
-        self.follow_best(matches).await;
-        self.walk().await;
+        self.go_on_here().await;
         let (known, len) = (self.query.known as usize, self.query.keys.len());
         if !self.will_fetch && known > FOUND_PER_MISSED * len.saturating_sub(known) {
-            drop(timeout(BRIEF_COUNT, Box::pin(self.follow_remote_leads())).await);
+            drop(timeout(BRIEF_COUNT, Box::pin(self.follow_hints())).await);
         } else {
-            self.follow_remote_leads().await;
+            self.follow_hints().await;
         }
     }
 
-    async fn follow_remote_leads(&mut self) {
-        let mut moves = 0..MAX_MOVES;
+    async fn follow_hints(&mut self) {
         while self.is_open() {
-            let may_go_further = self.follow_other_versions().await
-                || self.is_open() && self.follow_chains().await
-                || self.is_open() && self.follow_sessions().await
-                || self.is_open() && moves.next().is_some() && Box::pin(self.has_session_moved()).await
-                || self.is_open() && self.confirm_absence().await;
+            self.look_around().await;
+            let may_go_further = self.follow_chains().await
+                || self.is_open() && Box::pin(self.follow_sessions(self.session_leads())).await
+                || self.is_open() && Box::pin(self.look_further()).await;
             if !may_go_further {
                 return;
             }
-            self.walk().await;
+            self.go_on_here().await;
         }
     }
 
-    /// Goes on through a session here that has the next versions, although its earlier ones differ.
-    async fn follow_other_versions(&mut self) -> bool {
-        if self.query.versions.is_none() || self.len == 0 {
-            return false;
+    /// Goes as far as it can without a hint.
+    async fn go_on_here(&mut self) {
+        self.walk().await;
+        while self.is_open() && self.follow_copies().await {
+            self.walk().await;
         }
-        let rest = Query { known: self.query.known.max(self.len as u32), ..self.query.clone() };
-        let matches = Box::pin(self.prefixes.local_matches(&rest, self.deadline)).await;
-        Box::pin(self.follow_best(matches)).await
     }
 
     /// Whether its own blocks, with one more chunk like them, take nearly all that its namespace can have here.
@@ -311,6 +300,7 @@ impl Search<'_> {
     /// After the deadline it goes on for one slice only.
     pub(super) async fn walk(&mut self) {
         let (query, memory) = (self.query, self.prefixes.store.memory());
+        let sessions = &self.prefixes.sessions;
         let (mut began, is_cut_off) = (Instant::now(), OnceCell::new());
         while let Some(key) = query.keys.get(self.len) {
             if began.elapsed() >= SLICE {
@@ -322,13 +312,21 @@ impl Search<'_> {
             }
             let score = |chunk: &_, first| accepted(query, self.len as u32, chunk, first..u32::MAX);
             if let Some((chunk, first, count)) = memory.find_key(&query.namespace, key.as_bytes(), score) {
-                let Some(is_stale) = self.prefixes.sessions.is_stale(chunk.id(), &self.confirmations) else {
+                let is_cut_off = *is_cut_off.get_or_init(|| sessions.is_cut_off());
+                if !is_cut_off && let Some(entering) = sessions.suspect_chains() {
+                    drop(chunk);
+                    Box::pin(entering).await;
+                    continue;
+                }
+                let Some(is_stale) =
+                    sessions.is_stale(chunk.id(), &self.confirmations).or(is_cut_off.then_some(true))
+                else {
                     drop(chunk);
                     Box::pin(self.confirm_ahead()).await;
                     began = Instant::now();
                     continue;
                 };
-                let is_stale = is_stale || *is_cut_off.get_or_init(|| self.prefixes.directory.hears_nobody());
+                let is_stale = is_stale || is_cut_off;
                 // A turn refuses a view with unconfirmed blocks, and would lose the recovered ones with them.
                 if is_stale && self.is_recovered && !self.is_stale {
                     self.is_shed = true;
@@ -360,7 +358,7 @@ impl Search<'_> {
             position += count as usize;
             Some(chunk.id())
         });
-        let chunks = Vec::from_iter(chunks.take(MAX_LOOKUP_KEYS));
+        let chunks = Vec::from_iter(chunks.take(MAX_CONFIRMED));
         self.prefixes.sessions.confirm(&chunks, &mut self.confirmations, self.deadline).await;
     }
 
@@ -390,8 +388,8 @@ impl Search<'_> {
 
     /// Nearly every search ends at a key that nobody has stored, which is not worth a note.
     fn note_miss(&self) {
-        let is_listed =
-            self.listings.get(&self.len).is_some_and(|it| it.chain.is_some() || !it.places.is_empty());
+        let has_chain = |it: &Listing| it.chain.is_some() || it.of(Kind::Chain).next().is_some();
+        let is_listed = self.listings.get(&self.len).is_some_and(has_chain);
         if self.is_shed || is_listed && !self.is_full && self.query.versions.is_none() {
             self.prefixes.directory.history().note(Note::MissedKeys {
                 namespace: self.query.namespace.clone(),
@@ -402,7 +400,7 @@ impl Search<'_> {
         }
     }
 
-    fn is_open(&self) -> bool {
+    pub(super) fn is_open(&self) -> bool {
         !self.is_done() && !self.is_shed && !self.is_full
     }
 
@@ -429,8 +427,10 @@ impl Search<'_> {
 
     /// Looks up those of `positions` that have not been looked up.
     pub(super) async fn look_up(&mut self, positions: impl Iterator<Item = usize>) {
-        let open =
-            Vec::from_iter(positions.filter(|at| !self.listings.contains_key(at)).take(MAX_LOOKUP_KEYS));
+        let open = BTreeSet::from_iter(positions.filter(|at| !self.listings.contains_key(at)));
+        if open.is_empty() {
+            return;
+        }
         let keys = Vec::from_iter(open.iter().map(|&at| self.key_at(at)));
         let found = self.prefixes.look_up(&self.query.namespace, &keys).await;
         self.listings.extend(open.into_iter().zip(found));

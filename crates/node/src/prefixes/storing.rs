@@ -59,7 +59,7 @@ impl<'a> Storing<'a> {
                     return Ok(Some(winners));
                 }
                 if self.may_go_on() {
-                    let outcome = sessions.extend_chain(chain, self.new, self.until()).await;
+                    let outcome = sessions.extend_chain(chain, self.new, piece.each_key, self.until()).await;
                     if self.unless_silent(outcome)? == Some(true) {
                         self.note_stored(chain, chunks).await;
                         return Ok(None);
@@ -191,7 +191,7 @@ impl<'a> Storing<'a> {
             };
             let (inherited, is_branch) = (record.chunks.clone(), record.branching.is_some());
             record.inherited = inherited.iter().map(|chunk| chunk.blocks).sum();
-            match sessions.create_chain(chain, record, self.new, until).await? {
+            match sessions.create_chain(chain, record, self.new, self.piece.each_key, until).await? {
                 Verdict::Superseded if is_branch => fences += 1,
                 Verdict::Applied => {
                     if let Some(home) = lineage.and_then(|it| it.home) {

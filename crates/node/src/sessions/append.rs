@@ -9,12 +9,12 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::disk::is_milestone;
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
-use tensorkeel_protocol::state::{Anchor, Command, Verdict};
+use tensorkeel_protocol::state::{Anchor, Command, KEYS_PER_SAMPLE, Mark, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::chains::keys_of;
 use super::holdings::is_in_memory;
+use super::marks::marks_of;
 use crate::engines::{Engine, FateReport};
 use crate::session_lock::SessionLock;
 use crate::store::Cached;
@@ -39,8 +39,14 @@ impl Sessions {
             && self.is_current(&session, &handle)
             && at < self.current(&session, handle).len
         {
-            Box::pin(self.make_way(&session, at, at.saturating_add(blocks.saturating_sub(state)), deadline))
-                .await?;
+            Box::pin(self.make_way(
+                &session,
+                handle,
+                at,
+                at.saturating_add(blocks.saturating_sub(state)),
+                deadline,
+            ))
+            .await?;
         }
         let chunks = engine.take_payload(&session.namespace, new, Some(&session), state, deadline).await?;
         let len = self.current(&session, handle).len;
@@ -65,9 +71,23 @@ impl Sessions {
             self.replace_if_part(&session, last, None);
         }
         let milestone = self.holdings.with_copy(&session, |copy| milestone(copy, at, &chunks, state));
+        // Sessions that part from one prompt may have too few blocks of their own for any to be sampled.
+        let is_first = self.holdings.with_copy(&session, |copy| at <= copy.inherited()) == Some(true);
+        let end = at.saturating_add(blocks.saturating_sub(state));
+        let last = end.saturating_sub(KEYS_PER_SAMPLE)..end;
+        let marks =
+            marks_of(&session.namespace, at, &chunks, |position| is_first && last.contains(&position));
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let outcome = self
-            .drive_append(lock, appending, &chunks, state, || agreement == Ok(true), report, deadline)
+            .drive_append(
+                lock,
+                appending,
+                (&chunks, marks),
+                state,
+                || agreement == Ok(true),
+                report,
+                deadline,
+            )
             .await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
@@ -89,7 +109,7 @@ impl Sessions {
         self: &Rc<Self>,
         mut lock: SessionLock,
         mut appending: Appending,
-        chunks: &[Chunk],
+        (chunks, marks): (&[Chunk], Vec<Mark>),
         state: u32,
         agrees: impl Fn() -> bool,
         report: Option<Rc<FateReport>>,
@@ -108,10 +128,7 @@ impl Sessions {
         let len = loop {
             let reply;
             let op = appending.op(listing.clone());
-            let command = match session.as_chain() {
-                Some(_) => Command::Keyed(session.clone(), op.clone(), keys_of(&session.namespace, chunks)),
-                None => Command::Session(session.clone(), op.clone()),
-            };
+            let command = Command::Keyed(session.clone(), op.clone(), marks.clone());
             (reply, lock) =
                 self.commit_as(lock, command, op, chunks.to_vec(), report.clone(), deadline).await?;
             if let Some(moving) = reply.session.as_ref().and_then(|record| record.moving) {

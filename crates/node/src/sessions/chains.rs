@@ -6,18 +6,17 @@
 use std::rc::Rc;
 
 use foldhash::HashSet;
-use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::Predecessor;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
-use tensorkeel_protocol::state::{
-    Branching, ChunkKeys, Command, Fingerprint, NewChain, Origin, SessionOp, Verdict,
-};
+use tensorkeel_protocol::state::{Branching, Command, NewChain, Origin, SessionOp, Verdict};
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::holdings::{Bytes, Tiers, first_own_chunk, is_in_memory, want};
+use super::holdings::{Bytes, Tiers, is_in_memory, want};
+use super::marks::marks_of;
 use crate::store::{Arrival, Possession, Purpose, Want};
 
 /// What comes before a put in its conversation.
@@ -96,14 +95,16 @@ impl Sessions {
         chain: &SessionId,
         mut record: NewChain,
         new: &[Chunk],
+        each_key: bool,
         deadline: Instant,
     ) -> Result<Verdict> {
         let lock = self.lock(chain, deadline).await?;
         // A branch begins in this node's group, or all that follow one prompt would write to the same.
         let listing = self.listing_of(new, 0, record.chunks.last().map(|it| it.stripe.is_some()), None);
         record.chunks.extend(&listing);
+        let marks = marks_of(&chain.namespace, record.inherited, new, |_| each_key);
         let op = SessionOp::CreateChain(Box::new(record));
-        let command = Command::Keyed(chain.clone(), op.clone(), keys_of(&chain.namespace, new));
+        let command = Command::Keyed(chain.clone(), op.clone(), marks);
         Ok(self.commit_as(lock, command, op, new.to_vec(), None, deadline).await?.0.verdict)
     }
 
@@ -112,6 +113,7 @@ impl Sessions {
         self: &Rc<Self>,
         chain: &SessionId,
         new: &[Chunk],
+        each_key: bool,
         deadline: Instant,
     ) -> Result<bool> {
         let mut lock = self.lock(chain, deadline).await?;
@@ -131,7 +133,8 @@ impl Sessions {
         let Some(handle) = handle.flatten() else { return Ok(false) };
         let appending =
             Appending::new(handle, handle.len, new.iter().map(|chunk| chunk.len() as u32).sum(), false);
-        Ok(self.drive_append(lock, appending, new, 0, || false, None, deadline).await?.is_ok())
+        let marks = marks_of(&chain.namespace, handle.len, new, |_| each_key);
+        Ok(self.drive_append(lock, appending, (new, marks), 0, || false, None, deadline).await?.is_ok())
     }
 
     /// Holds up the put that has added so many chunks to `chain`, if the drives are far behind.
@@ -223,25 +226,18 @@ impl Sessions {
         self.holdings.touch(chain, |_, chunk| used.contains(&chunk.id));
     }
 
-    /// Inherited chunks that are here and to which no hint leads, each with a chain that lists it. They have
-    /// about `most` blocks at most, and count as announced from now on.
-    pub(crate) fn take_unannounced(&self, most: usize) -> Vec<(SessionId, Chunk)> {
-        let (copies, mut taken, mut blocks) = (self.holdings.copies.borrow(), Vec::new(), 0);
-        for (chain, copy) in copies.iter().filter(|(id, _)| id.as_chain().is_some()) {
-            for held in &copy.chunks()[..first_own_chunk(copy)] {
-                if let Some(bytes) = held.bytes.as_ref().filter(|bytes| bytes.is_unannounced())
-                    && let Some(chunk) = bytes.get()
-                {
-                    bytes.mark_announced();
-                    blocks += chunk.len();
-                    taken.push((chain.clone(), chunk));
-                }
-            }
-            if blocks >= most {
-                break;
-            }
-        }
-        taken
+    /// Looks at the chunks that the copy of `session` lists, if there is one.
+    pub(crate) fn with_list<T>(
+        &self,
+        session: &SessionId,
+        look: impl FnOnce(&mut dyn Iterator<Item = ChunkRef>) -> T,
+    ) -> Option<T> {
+        self.holdings.with_copy(session, |copy| look(&mut copy.prefix(u32::MAX)))
+    }
+
+    /// The index of the chunk in that list which has the block at `position`.
+    pub(crate) fn chunk_at(&self, session: &SessionId, position: u32) -> Option<usize> {
+        self.holdings.with_copy(session, |copy| Some(copy.locate(position)?.0))?
     }
 
     /// Whether the copy of `chain` lists a chunk that is `wanted`.
@@ -282,10 +278,4 @@ impl Sessions {
         });
         wants.unwrap_or_default()
     }
-}
-
-/// The keys of `chunks`, as a chain's shard keeps them.
-pub(crate) fn keys_of(namespace: &Namespace, chunks: &[Chunk]) -> ChunkKeys {
-    let fingerprint = |key| Fingerprint::of(KeyId::of(namespace, key));
-    chunks.iter().map(|chunk| (chunk.id(), chunk.keys_from(0).map(fingerprint).collect())).collect()
 }

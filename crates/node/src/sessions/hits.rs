@@ -4,7 +4,8 @@
 //! own record says whether one in the session's slot is still there, and a stray is dropped from here.
 //! A hit that is neither confirmed nor removed is served, and marked stale.
 //!
-//! A recovered chain is asked about in the same way, since a put may have adopted it.
+//! A recovered chain is asked about in the same way, since a put may have adopted it. So is any chain that its shard has not
+//! vouched for since this node last heard nobody, since a drop may have passed it by.
 
 use std::sync::Arc;
 
@@ -12,11 +13,13 @@ use foldhash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt};
 use smallvec::SmallVec;
 use tensorkeel_core::{ChunkId, Error, Result, SessionId};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::SessionCopy;
 use tensorkeel_protocol::state::{AttachedTo, Command, SessionOp, Verdict};
 use tokio::time::Instant;
 
 use super::Sessions;
+use super::upkeep::walk;
 use crate::store::Cached;
 
 /// Chains whose shards are silent wait together, so this many cost one timeout.
@@ -36,10 +39,33 @@ pub(crate) struct Confirmations {
 pub(super) struct AttachedChunks {
     chunks: HashMap<SessionId, Vec<ChunkId>>,
     chains: HashMap<ChunkId, SmallVec<[SessionId; 1]>>,
+    /// When this node was last seen to hear nobody,
+    cut_off: Option<Time>,
+    /// and the latest such time whose chains have all been entered here.
+    entered: Option<Time>,
 }
 
 impl Sessions {
-    /// The attached and the recovered chains here that list `chunk`.
+    /// Whether this node hears nobody. If so, its chains' next hits will be confirmed once it does.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        let is_cut_off = self.directory.hears_nobody();
+        if is_cut_off {
+            self.holdings.attached.borrow_mut().cut_off = Some(self.now());
+        }
+        is_cut_off
+    }
+
+    /// Call this before [`Self::is_stale`], unless the node is cut off. It has work only after that has ended.
+    pub(crate) fn suspect_chains(&self) -> Option<impl Future<Output = ()>> {
+        let (attached, cut_off) = (&self.holdings.attached, self.holdings.attached.borrow().cut_off);
+        (attached.borrow().entered < cut_off).then_some(async move {
+            walk(&self.holdings.copies, |id, copy| attached.borrow_mut().update(id, Some(copy))).await;
+            let mut attached = attached.borrow_mut();
+            attached.entered = attached.entered.max(cut_off);
+        })
+    }
+
+    /// The attached, recovered and suspected chains here that list `chunk`.
     pub(crate) fn doubtful_chains(&self, chunk: ChunkId) -> SmallVec<[SessionId; 1]> {
         self.holdings.attached.borrow().chains.get(&chunk).cloned().unwrap_or_default()
     }
@@ -139,9 +165,12 @@ impl AttachedChunks {
                 }
             }
         }
-        if let Some(copy) = copy
-            .filter(|copy| copy.attached_to().is_some() || copy.is_recovered() && chain.as_chain().is_some())
-        {
+        let is_doubtful = |copy: &&SessionCopy<Cached>| {
+            let is_unvouched = self.cut_off.is_some_and(|it| copy.confirmed() < it);
+            copy.attached_to().is_some()
+                || chain.as_chain().is_some() && (copy.is_recovered() || is_unvouched)
+        };
+        if let Some(copy) = copy.filter(is_doubtful) {
             let chunks = Vec::from_iter(copy.chunks().iter().map(|held| held.chunk.id));
             chunks.iter().for_each(|chunk| self.chains.entry(*chunk).or_default().push(chain.clone()));
             self.chunks.insert(chain.clone(), chunks);

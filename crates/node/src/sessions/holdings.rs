@@ -1,6 +1,6 @@
 //! This node's copies of sessions, and their references to chunks in the store.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +16,9 @@ use tensorkeel_protocol::residency::{Class, Demand};
 use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Usage, Verdict};
 use tokio::sync::Notify;
 
-use super::LocalCopy;
 use super::admission::SharedTicket;
 use super::hits::AttachedChunks;
+use super::marks::NamedCopies;
 use super::records::Repeats;
 use super::rewrites::Looks;
 use super::unwritten::has_stripes;
@@ -30,15 +30,13 @@ use crate::store::{Arrival, Cached, Purpose, Store, Want};
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
 
-type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
-
 /// Every local copy of a session.
 pub(crate) struct Holdings {
     pub(super) copies: RefCell<Copies<Cached>>,
     pub(super) locks: SessionLocks,
     pub(super) clock: Clock,
     pub(super) store: Rc<Store>,
-    pub(super) watcher: OnceCell<Watcher>,
+    pub(super) named: RefCell<NamedCopies>,
     /// Some copy has changed.
     pub(super) change: Notify,
     /// The spares that are kept on purpose, and not just left over.
@@ -102,13 +100,13 @@ pub(crate) struct Gathered {
 
 impl Holdings {
     pub(super) fn new(copies: Copies<Cached>, clock: Clock, store: Rc<Store>) -> Self {
-        let (locks, watcher, change, replicas, users, attached) = Default::default();
+        let (locks, named, change, replicas, users, attached) = Default::default();
         Self {
             copies: RefCell::new(copies),
             locks,
             clock,
             store,
-            watcher,
+            named,
             change,
             replicas,
             users,
@@ -136,9 +134,6 @@ impl Holdings {
         let owner = (!listed.is_empty()).then(|| Arc::new(session.clone()));
         let refer = |owner| listed.iter().map(move |chunk| memory.refer(owner, *chunk, Class::Primary));
         let references = Vec::from_iter(owner.iter().flat_map(refer));
-        if session.as_chain().is_some() {
-            references.iter().rev().take(chunks.len()).for_each(Cached::mark_announced);
-        }
         let may_gain = reply.session.is_some()
             && !op.creates()
             && self.with_copy(session, SessionCopy::role) != Some(Role::Home);
@@ -216,9 +211,7 @@ impl Holdings {
             || copy.into_iter().flat_map(|it| it.chunks().iter().rev()).take_while(|it| it.chunk.is_state);
         self.store.disks().copy_changed(session, |id| state().any(|held| held.chunk.id == id));
         self.change.notify_waiters();
-        if let Some(watcher) = self.watcher.get() {
-            watcher(session, copy.map(LocalCopy));
-        }
+        self.named.borrow_mut().update(session, copy);
     }
 
     pub(super) fn remove(&self, session: &SessionId) {
@@ -350,13 +343,8 @@ impl Holdings {
             if !wants.is_empty() {
                 sources = copy.holders().to_vec();
                 let (owner, class) = (Arc::new(session.clone()), self.class(session, copy));
-                let first_announced = session.as_chain().map(|_| first_own_chunk(copy));
                 for (index, chunk) in unreferenced {
-                    let bytes = self.store.memory().refer(&owner, chunk, class);
-                    if first_announced.is_some_and(|first| index >= first) {
-                        bytes.mark_announced();
-                    }
-                    copy.set_bytes(index, Some(bytes));
+                    copy.set_bytes(index, Some(self.store.memory().refer(&owner, chunk, class)));
                 }
             }
         });
@@ -523,9 +511,9 @@ pub(super) fn is_in_memory(held: &Held<Cached>) -> bool {
     held.bytes.as_ref().and_then(Cached::kept_bytes).is_some()
 }
 
-/// Whether the copy that has `held` refers to its chunk and nothing else here does, or is the chain to which its keys lead.
+/// Whether the copy that has `held` refers to its chunk and nothing else here does.
 fn answers_for(held: &Held<Cached>) -> bool {
-    held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared() || bytes.is_announced())
+    held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared())
 }
 
 /// Where to look for the chunk of `copy` that begins at `position`.

@@ -1,13 +1,20 @@
 //! Waits for gathered blocks, and hands out the longest prefix that could be had.
 
+use std::ops::Range;
+use std::rc::Rc;
+
 use tensorkeel_core::engine::View;
 use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Version};
 use tensorkeel_memory::Chunk;
 use tokio::time::{Instant, timeout_at};
 
+use super::Sessions;
 use super::holdings::{Bytes, Gathered, InUse, MAX_SOURCES};
 use crate::engines::Engine;
-use crate::store::FetchError;
+use crate::store::{FetchError, Purpose};
+
+/// Some consecutive blocks of one chunk.
+pub(crate) type Part = (Chunk, Range<u32>);
 
 /// Consecutive blocks from a session's start, all in local memory unless they were left out.
 pub(crate) struct Prefix {
@@ -21,6 +28,29 @@ pub(crate) struct Prefix {
     /// If no holder gave the next block, those that were asked for it.
     pub(super) asked_in_vain: Option<Vec<NodeId>>,
     pub(super) in_use: InUse,
+}
+
+impl Sessions {
+    /// Fetches as many of these blocks of a listed session as can be had, from the first on. Says where the rest was shed, if it was.
+    ///
+    /// `arrived` sees each chunk with the position of its first block, and may see a position again.
+    pub(crate) async fn take(
+        self: &Rc<Self>,
+        session: &SessionId,
+        blocks: Range<u32>,
+        purpose: Purpose,
+        deadline: Instant,
+        mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
+    ) -> Result<(InUse, Option<u32>)> {
+        let attempt = async || {
+            let first_chunk = self.chunk_at(session, blocks.start).unwrap_or(usize::MAX);
+            let gathered = self.holdings.gather_from(session, first_chunk, blocks.end, purpose);
+            Ok((gathered.wait_showing(session, u32::MAX, deadline, &mut arrived).await?, ()))
+        };
+        let (prefix, ()) = self.following_sources(session, deadline, attempt).await?;
+        self.holdings.changed(session);
+        Ok((prefix.in_use.for_view(), prefix.is_shed.then_some(prefix.blocks)))
+    }
 }
 
 impl Gathered {

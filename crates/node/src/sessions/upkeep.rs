@@ -121,6 +121,8 @@ impl Sessions {
         let (holdings, mut count) = (&self.holdings, 0);
         loop {
             self.directory.rest(MIN_SLACK.max(PAUSE_PER_COPY * std::mem::take(&mut count))).await;
+            // No search may come while it lasts.
+            self.is_cut_off();
             let (now, mut emptied) = (self.now(), Vec::new());
             let is_emptied = |id: &SessionId, copy: &SessionCopy<Cached>| {
                 (copy.owes_hint() || copy.role() != Role::Home && now.since(copy.used()) >= MIN_SLACK)

@@ -104,9 +104,12 @@ impl<B> SessionCopy<B> {
         list
     }
 
-    /// Whether it lists all of `session` and no more, in the same epoch.
-    pub fn is_list_of(&self, session: &Session) -> bool {
-        self.epoch == session.epoch && self.chunks.iter().map(|held| &held.chunk).eq(&session.chunks)
+    /// The index of the chunk that has the block at `position`, and where that is in it.
+    pub fn locate(&self, mut position: u32) -> Option<(usize, u32)> {
+        let mut chunks = self.chunks.iter();
+        let index = chunks
+            .position(|it| position.checked_sub(it.chunk.blocks).map(|rest| position = rest).is_none())?;
+        Some((index, position))
     }
 
     /// What it is to its session.

@@ -91,8 +91,7 @@ impl ShardState {
         };
         let ended = self.sessions.attached_to(name_of(session)).filter(has_ended);
         for chain in Vec::from_iter(ended.map(|(chain, _)| chain.clone())) {
-            self.sessions.remove(self.stamp, &chain, notify);
-            chain.as_chain().into_iter().for_each(|head| self.keys.truncate(head, 0));
+            self.remove(&chain, notify);
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Tenant};
 
-use super::{AttachedTo, ChunkKeys, KnownChunks, Origin, Seen, Session, ShardTime, Terms, Uses};
+use super::{AttachedTo, KnownChunks, Mark, Origin, Seen, Session, ShardTime, Terms, Uses};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,10 +41,8 @@ pub enum Command {
     Fence,
     /// Reports uses that have not passed through the log. Without any, it only brings the shard's time up to date.
     Used(Uses),
-    /// As [`Self::Session`], for an operation that brings chunks to a chain, with their keys.
-    Keyed(SessionId, SessionOp, ChunkKeys),
-    /// Gives the keys of chunks that a chain has inherited, or that an earlier format listed without them.
-    Describe(SessionId, ChunkKeys),
+    /// As [`Self::Session`], for an operation that brings chunks. They are to be found by these keys too, beside their first.
+    Keyed(SessionId, SessionOp, Vec<Mark>),
     /// Drops the receipts of these processes and of their earlier lives. Their hosts have left for good.
     Forget(Vec<NodeId>),
     /// Changes nothing. It is answered once no loss of the shard can undo an earlier removal.
@@ -69,7 +67,6 @@ impl Command {
             self,
             Self::Session(_, SessionOp::Read { .. } | SessionOp::Keeps(_))
                 | Self::Used(_)
-                | Self::Describe(..)
                 | Self::Forget(_)
                 | Self::Flush
                 | Self::Erase(..)
@@ -169,6 +166,8 @@ pub struct NewChain {
     pub branching: Option<Branching>,
     /// The session for which it is put.
     pub attached_to: Option<AttachedTo>,
+    /// Its chunks are those that this epoch of that session lists. A later one may have removed them.
+    pub listed_in: Option<Stamp>,
 }
 
 /// See [`SessionOp::Retain`].

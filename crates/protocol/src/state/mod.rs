@@ -31,7 +31,7 @@ pub use command::{
 };
 use erasures::Erasures;
 use frees::Frees;
-pub use keys::{ChunkKeys, Fingerprint, Hint, Keys, Place};
+pub use keys::{Fingerprint, Hint, KEYS_PER_SAMPLE, Keys, Kind, Mark, Place, is_sampled};
 pub use known::KnownChunks;
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
@@ -113,7 +113,7 @@ impl ShardState {
         self.sessions.get(id)
     }
 
-    /// The keys of its chains.
+    /// The keys by which its records are found.
     pub fn keys(&self) -> &Keys {
         &self.keys
     }
@@ -187,18 +187,28 @@ impl ShardState {
 
     /// Brings the keys in line with the record that `command` has changed.
     fn change_keys(&mut self, command: &Command) {
-        let (id, op, keys) = match command {
-            Command::Session(id, op) => (id, Some(op), None),
-            Command::Keyed(id, op, keys) => (id, Some(op), Some(keys)),
-            Command::Describe(id, keys) => (id, None, Some(keys)),
+        let (id, op, marks) = match command {
+            Command::Session(id, op) => (id, op, &[][..]),
+            Command::Keyed(id, op, marks) => (id, op, &marks[..]),
             _ => return,
         };
-        let Some(chain) = id.as_chain() else { return };
-        let Some(record) = self.sessions.get(id) else { return self.keys.truncate(chain, 0) };
-        if let Some(SessionOp::Append { at, .. }) = op {
-            self.keys.truncate(chain, *at);
+        match (self.sessions.get(id), op) {
+            (None, _) => self.keys.truncate(id, 0),
+            (Some(record), SessionOp::Append { at, chunks, .. }) => {
+                self.keys.write(id, record, *at, chunks, marks)
+            }
+            // A repeat only opens the record.
+            (Some(record), _) if record.incarnation == self.stamp => {
+                self.keys.write(id, record, 0, op.chunks(), marks)
+            }
+            _ => {}
         }
-        keys.into_iter().for_each(|keys| self.keys.describe(chain, record, keys));
+    }
+
+    /// Frees a record that no request has named.
+    fn remove(&mut self, id: &SessionId, notify: &mut dyn FnMut(NodeId, Notice)) {
+        self.sessions.remove(self.stamp, id, notify);
+        self.keys.truncate(id, 0);
     }
 
     fn change_records(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
@@ -224,7 +234,7 @@ impl ShardState {
                     self.frees.insert((self.stamp, self.time), id);
                 }
                 if (is_freed || verdict == Verdict::Applied && op.begins_list()) && !id.is_reserved() {
-                    self.sessions.remove(self.stamp, &id.recovered(), notify);
+                    self.remove(&id.recovered(), notify);
                 }
                 match *op {
                     _ if id.is_reserved() => {}
@@ -238,7 +248,7 @@ impl ShardState {
                 verdict
             }
             Command::Cancel(_) => Verdict::Cancelled,
-            Command::Describe(..) | Command::Flush => Verdict::Applied,
+            Command::Flush => Verdict::Applied,
             Command::Erase(tenant, version) => {
                 self.erasures.insert(tenant.as_str(), *version);
                 Verdict::Applied
@@ -269,6 +279,9 @@ impl ShardState {
             return Some(Verdict::Superseded);
         }
         let to = new.attached_to.as_ref().filter(|to| !to.is_stray(id))?;
+        if new.listed_in.is_some_and(|epoch| self.session(&to.session).is_none_or(|it| it.epoch != epoch)) {
+            return Some(Verdict::Superseded);
+        }
         Some(self.keeps(&to.session, to.terms)).filter(|verdict| *verdict != Verdict::Applied)
     }
 

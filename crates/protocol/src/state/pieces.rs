@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, SessionId};
 
 use super::keys::Run;
-use super::{ChunkKeys, Command, Entry, Session, SessionOp, ShardState};
+use super::{Command, Entry, Session, SessionOp, ShardState};
 
 /// Sizes are counted in chunks. A session's record takes about as many bytes as so many of those, and a name's so many.
 const SESSION_SIZE: usize = 8;
 const NAME_SIZE: usize = 2;
 /// So many keys take as many bytes as a chunk.
-const KEYS_PER_CHUNK: usize = 6;
+const KEYS_PER_CHUNK: usize = 4;
 
 /// Some of a state's contents. A session's chunks may go on in the next piece.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,19 +66,16 @@ impl ShardState {
     /// Adds the next piece.
     pub(crate) fn extend(&mut self, piece: Piece) {
         piece.sessions.into_iter().for_each(|(id, part)| self.sessions.extend(id, part));
-        piece.keys.iter().for_each(|(chain, part)| self.keys.extend(*chain, part));
+        piece.keys.into_iter().for_each(|(record, part)| self.keys.extend(record, part));
     }
 }
 
 impl Entry {
     /// As [`ShardState::size`].
     pub(crate) fn size(&self) -> usize {
-        let of_keys =
-            |all: &ChunkKeys| all.iter().map(|(_, keys)| 1 + keys.len() / KEYS_PER_CHUNK).sum::<usize>();
         1 + match &self.command {
             Command::Session(_, SessionOp::Reopen(chunks)) => chunks.len(),
-            Command::Keyed(_, op, keys) => op.chunks().len() + of_keys(keys),
-            Command::Describe(_, keys) => of_keys(keys),
+            Command::Keyed(_, op, marks) => op.chunks().len() + marks.len() / KEYS_PER_CHUNK,
             Command::Session(_, op) => op.chunks().len(),
             Command::Forget(nodes) => nodes.len() * NAME_SIZE,
             Command::Used(uses) => uses.len() * NAME_SIZE,
@@ -112,18 +109,18 @@ impl Pieces {
                 return Some(piece);
             }
         }
-        for (chain, run) in self.state.keys.runs_from(self.next_run) {
+        for (record, run) in self.state.keys.runs_from(self.next_run) {
             if room == 0 {
                 break;
             }
-            let (first, rest) = (run.first.wrapping_add(self.next_key as u32), &run.keys[self.next_key..]);
-            let keys = rest[..rest.len().min(room.saturating_mul(KEYS_PER_CHUNK))].to_vec();
-            (self.next_run, self.next_key) = match keys.len() < rest.len() {
-                true => (Bound::Included(chain), self.next_key + keys.len()),
-                false => (Bound::Excluded(chain), 0),
+            let rest = &run.marks[self.next_key..];
+            let marks = &rest[..rest.len().min(room.saturating_mul(KEYS_PER_CHUNK))];
+            (self.next_run, self.next_key) = match marks.len() < rest.len() {
+                true => (Bound::Included(record), self.next_key + marks.len()),
+                false => (Bound::Excluded(record), 0),
             };
-            room = room.saturating_sub(1 + keys.len() / KEYS_PER_CHUNK);
-            piece.keys.push((chain, Run { first, keys }));
+            room = room.saturating_sub(NAME_SIZE + marks.len() / KEYS_PER_CHUNK);
+            piece.keys.push((record, run.with(marks)));
         }
         (piece != Piece::default()).then_some(piece)
     }

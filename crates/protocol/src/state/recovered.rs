@@ -43,13 +43,13 @@ impl ShardState {
             time: self.time,
             receipts: self.receipts.without_verdicts(),
             frees: self.frees.clone(),
-            keys: self.keys.clone(),
             ..Self::empty(generation)
         };
         for (id, record) in self.sessions().filter(|(_, record)| record.len > 0) {
             let name = if id.is_reserved() { id.clone() } else { id.recovered() };
             // Two names may have one hash.
             if next.session(&name).is_none() {
+                next.keys.write(&name, record, 0, &record.chunks, self.keys.marks_of(id));
                 next.sessions.extend(name, record.recovered(stamp, self.time));
             }
         }

@@ -74,7 +74,7 @@ pub(super) async fn end_everything(stage: &Stage, agents: &mut [Agent]) -> Resul
             let it = sim.client(host).status().await?;
             let left =
                 it.blocks + it.home_sessions + it.home_chains + it.spare_sessions + it.directory_entries;
-            let left = left + it.index_entries + it.indexed_keys + it.disk.fragments + it.disk.erasing_bytes;
+            let left = left + it.indexed_keys + it.disk.fragments + it.disk.erasing_bytes;
             ensure!(left == 0, "all was freed, and host-{host} has {it:?}");
         }
         nothing_unlisted_remains(stage, agents)
@@ -138,7 +138,9 @@ async fn keys_are_found(stage: &Stage, agents: &[Agent]) -> Result<()> {
     };
     for agent in agents {
         for chain in &agent.chains {
-            find("a key that was put", &chain[random_range(0..chain.len())..][..1]).await?;
+            if chain[0].has_each_key() {
+                find("a key that was put", &chain[random_range(0..chain.len())..][..1]).await?;
+            }
             find("a chain", chain).await?;
         }
         // Fewer of a fork's blocks may be found once its parent is freed.

@@ -45,6 +45,11 @@ pub(super) struct Ledger {
 }
 
 impl Block {
+    /// Whether the chains that begin with it index each of their keys. Half do.
+    pub(super) fn has_each_key(&self) -> bool {
+        (self.number / BATCH_NUMBERS).is_multiple_of(2)
+    }
+
     pub(super) fn batch(self) -> Batch {
         self.number / BATCH_NUMBERS
     }

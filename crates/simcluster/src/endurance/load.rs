@@ -137,7 +137,11 @@ impl Agent {
             }
             _ => self.chains.swap_remove(random_range(0..count)),
         };
-        let put = async |cache: Cache| cache.put_after(chain.last().map(|it| it.key()), contents(&new)).await;
+        let put = async |cache: Cache| {
+            let cache =
+                if chain.first().is_some_and(Block::has_each_key) { cache.with_each_key() } else { cache };
+            cache.put_after(chain.last().map(|it| it.key()), contents(&new)).await
+        };
         let host = insist(stage, stage.any_host(), Some(new[0]), put).await?.0;
         eprintln!("{} are put after {:?} on host-{host}", numbers(&new), chain.last().map(|it| it.number));
         chain.extend(new);

@@ -86,3 +86,51 @@ fn a_conversation_that_rewinds_a_little_or_replaces_its_state_stays_in_the_sessi
         Ok(())
     });
 }
+
+#[test]
+fn a_home_that_has_missed_a_free_or_a_truncate_keeps_none_of_those_blocks_as_a_branch() {
+    story(async || {
+        let is_freed: bool = rand::random();
+        let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
+        let turn = begin(&sim, 0).await?;
+        finish(&turn, &[0..20, 20..40]).await?;
+        turn.append(40, blocks(40..44)).await?;
+        sim.isolate(0);
+        if is_freed {
+            sim.eventually(async || Ok(sim.cache(1).free("agent").await?)).await?;
+        }
+        sim.eventually(async || Ok(sim.cache(1).open("agent").await?.truncate(0).await?)).await?;
+
+        let heal = async {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            sim.heal();
+        };
+        drop(tokio::join!(turn.append(40, blocks(100..104)), heal));
+        sim.rest(10).await;
+
+        for host in 0..5 {
+            assert_eq!(sim.cache(host).resolve(Vec::from_iter((40..44).map(key))).await?.len(), 0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rewind_keeps_the_blocks_on_both_sides_of_an_earlier_cut_and_none_that_it_truncated() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3)).await;
+        let session = sim.cache(0).open("agent").await?;
+        session.append(blocks(0..100)).await?;
+        session.replace_from(95, blocks(200..205)).await?;
+
+        finish(&begin(&sim, 0).await?, &[0..90, 300..310]).await?;
+        sim.rest(1).await;
+
+        for host in [1, 0] {
+            let turn = begin(&sim, host).await?;
+            assert_eq!(turn.resolve(&keys(&[0..95, 200..205])[..]).await?.len(), 100);
+            assert_eq!(turn.resolve(&keys(&[0..50, 50..100])[..]).await?.len(), 95);
+        }
+        Ok(())
+    });
+}

@@ -149,7 +149,7 @@ fn a_popular_prompt_costs_a_further_host_few_hints_and_its_parts_are_found_when_
         };
         let hints = async || -> anyhow::Result<u64> {
             let statuses = try_join_all((0..16).map(async |host| sim.client(host).status().await)).await?;
-            Ok(statuses.iter().map(|it| it.index_entries).sum())
+            Ok(statuses.iter().map(|it| it.indexed_keys).sum())
         };
         for (name, first, hosts) in [("other", 100, 0..5), ("popular", 200, 5..14)] {
             let blocks = prompt(first, 60).flat_map(|it| blocks(it..it + 1)).collect();

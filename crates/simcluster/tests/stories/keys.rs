@@ -11,6 +11,8 @@ use tensorkeel_core::engine::NodeStatus;
 use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, blocks, key, story};
 use tokio::time::sleep;
 
+use crate::overload::number_owned_by;
+
 async fn total(sim: &Sim, figure: fn(&NodeStatus) -> u64) -> Result<u64> {
     let mut total = 0;
     for host in sim.running() {
@@ -261,6 +263,104 @@ fn a_long_put_is_counted_over_a_slow_link() {
         sim.rest(20).await;
 
         assert_eq!(sim.cache(1).prefix_len(&Vec::from_iter((0..24_000).map(key))).await?, 24_000);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_continues_a_prefix_has_few_hints_unless_it_asks_for_each_key() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        sim.cache(0).put(blocks(0..1)).await?;
+        sim.cache(0).put_after(Some(key(0)), blocks(1..801)).await?;
+        sim.rest(2).await;
+
+        let sparse = total(&sim, |it| it.indexed_keys).await?;
+        assert!((25..80).contains(&sparse), "{sparse} hints");
+        for first in (1..600).step_by(50) {
+            assert_eq!(sim.cache(1).prefix_len(&Vec::from_iter((first..first + 200).map(key))).await?, 200);
+        }
+        assert_eq!(sim.cache(1).resolve(&Vec::from_iter((333..533).map(key))).await?.len(), 200);
+
+        sim.cache(0).with_each_key().put_after(Some(key(800)), blocks(801..901)).await?;
+        sim.rest(2).await;
+        assert_eq!(total(&sim, |it| it.indexed_keys).await?, sparse + 100);
+        each_is_found_alone(&sim, 2, 801..901).await
+    });
+}
+
+#[test]
+fn a_search_goes_round_the_paused_owner_of_its_next_key() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(12).arg("--spare-copies=never").arg("--lease=10s")).await;
+        let is_clear =
+            async |first: u64| anyhow::Ok(number_owned_by(&sim, 2, first - 100).await? > first - 100);
+        let mut next = number_owned_by(&sim, 2, 1000).await?;
+        while !is_clear(next).await? {
+            next = number_owned_by(&sim, 2, next + 1).await?;
+        }
+        let all = Vec::from_iter((next - 100..next + 100).map(key));
+        sim.cache(0).put(blocks(next - 100..next)).await?;
+        assert_eq!(sim.cache(1).resolve(&all).await?.len(), 100);
+        sim.cache(0).put_after(Some(key(next - 1)), blocks(next..next + 100)).await?;
+        sim.rest(2).await;
+
+        sim.pause(2);
+
+        for host in [0, 1, 3] {
+            let began = tokio::time::Instant::now();
+            assert_eq!(sim.cache(host).resolve(&all[if host == 3 { 100 } else { 0 }..]).await?.missed(), 0);
+            assert!(began.elapsed() < Duration::from_millis(600), "{:?}", began.elapsed());
+        }
+        let absent = number_owned_by(&sim, 2, 5000).await?;
+        let began = tokio::time::Instant::now();
+        assert_eq!(sim.cache(0).resolve([all, vec![key(absent)]].concat()).await?.len(), 200);
+        assert!(began.elapsed() < Duration::from_millis(600), "{:?}", began.elapsed());
+        Ok(())
+    });
+}
+
+#[test]
+fn each_of_many_sessions_on_the_drives_with_the_same_keys_is_found_by_its_versions() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let mut all = Vec::new();
+        for number in 0..8 {
+            let session = sim.cache(0).open(&format!("agent-{number}")).await?;
+            all.push(session.append((0..4).map(|it| block(it, 1000 + number)).collect()).await?);
+        }
+        sim.rest(5).await;
+        sim.flush_memory().await?;
+
+        for versions in all {
+            assert_eq!(
+                sim.cache(1).resolve_exact(&Vec::from_iter((0..4).map(key)), &versions).await?.len(),
+                4
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn what_the_later_of_many_forks_have_inherited_is_found_after_their_parent_is_cut() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(10)).await;
+        let parent = sim.cache(0).open("prompt").await?;
+        parent.append(blocks(0..192)).await?;
+        for host in 1..10 {
+            let fork = sim
+                .cache(host)
+                .fork("prompt", &format!("fork-{host}"), Some(if host < 5 { 10 } else { 150 }))
+                .await?;
+            fork.append(blocks(1000 * host as u64..1000 * host as u64 + 70)).await?;
+            sim.rest(1).await;
+        }
+
+        parent.truncate(0).await?;
+        sim.rest(8).await;
+
+        assert_eq!(sim.cache(0).resolve(&Vec::from_iter((0..40).map(key))).await?.len(), 40);
         Ok(())
     });
 }

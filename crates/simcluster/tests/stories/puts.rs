@@ -52,8 +52,8 @@ fn a_turn_at_home_sends_as_few_messages_for_a_thousand_keys_as_for_ten() {
         let sim = Sim::start(Shape::in_memory(24).arg("--spare-copies=never")).await;
         for new in [10, 1000] {
             let messages = messages_a_turn(&sim, new).await?;
-            // A lookup, a word and a commit make eight. After a pause the first key is looked up too, for named sessions.
-            assert!(messages <= 10, "{messages} messages for {new} keys");
+            // A lookup, a word and a commit make eight.
+            assert!(messages <= 8, "{messages} messages for {new} keys");
         }
         Ok(())
     });
@@ -298,6 +298,29 @@ fn a_conversation_that_leaves_a_long_chunk_branches_only_once() {
 
         for host in [0, 1] {
             assert_eq!(sim.client(host).status().await?.home_chains, 1);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_that_was_cut_off_during_a_drop_serves_none_of_its_blocks_unmarked_once_it_is_back() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--spare-copies=never")).await;
+        for first in (0..3000).step_by(2) {
+            sim.cache(0).put(blocks(first..first + 2)).await?;
+        }
+        sim.isolate(0);
+        sim.rest(3).await;
+        sim.eventually(async || Ok(sim.cache(1).drop_all().await?)).await?;
+        sim.rest(3).await;
+
+        sim.heal();
+
+        for first in (0..6000).map(|it| 2998 - 2 * it % 3000) {
+            let found = sim.cache(0).resolve(&keys(first..first + 2)).await?;
+            assert!(found.is_empty() || found.stale(), "{first}");
+            sleep(Duration::from_micros(500)).await;
         }
         Ok(())
     });

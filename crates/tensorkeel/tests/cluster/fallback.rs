@@ -156,7 +156,10 @@ async fn a_search_that_waits_for_one_chain_s_shard_still_finds_the_chain_before_
     let first = (0..9000).find(fits).context("no key fits")?;
     let all = keys(&Vec::from_iter(first..first + 64));
     cluster.caches[0].put(blocks(first..first + 32, 64)).await?;
-    cluster.caches[2].put_after(Some(all[31].clone()), blocks(first + 32..first + 64, 64)).await?;
+    cluster.caches[2]
+        .with_each_key()
+        .put_after(Some(all[31].clone()), blocks(first + 32..first + 64, 64))
+        .await?;
     eventually("it is hinted", async || Ok(cluster.caches[3].prefix_len(&all[40..]).await? == 24)).await?;
     cluster.metadata().pause(Members::All)?;
     cluster.pause(victim)?;

@@ -63,8 +63,17 @@ async fn lie(cluster: &Fixture, key: &Key, other: &(Key, Bytes)) -> Result<()> {
     };
     let block = BlockInfo { key: key.clone(), len: 64, version };
     let new = NewBlocks { blocks: vec![block], payload: Payload::Draft(draft) };
-    call(&mut liar, Request::Keys(KeyRequest::Put(Put { namespace, after: None, new, attachment: None })))
-        .await?;
+    call(
+        &mut liar,
+        Request::Keys(KeyRequest::Put(Put {
+            namespace,
+            after: None,
+            new,
+            attachment: None,
+            each_key: false,
+        })),
+    )
+    .await?;
     Ok(())
 }
 
@@ -88,9 +97,18 @@ async fn a_put_that_repeats_a_key_under_a_resident_chunks_versions_does_not_end_
     });
     let new = NewBlocks { blocks: claims.collect(), payload: Payload::Draft(draft) };
 
-    call(&mut liar, Request::Keys(KeyRequest::Put(Put { namespace, after: None, new, attachment: None })))
-        .await
-        .ok();
+    call(
+        &mut liar,
+        Request::Keys(KeyRequest::Put(Put {
+            namespace,
+            after: None,
+            new,
+            attachment: None,
+            each_key: false,
+        })),
+    )
+    .await
+    .ok();
 
     assert_eq!(numbers(&cache.read("agent").await?), [0, 1, 2]);
     Ok(())

@@ -110,7 +110,6 @@ impl Fixture {
                     + status.indexed_keys
                     + status.spare_sessions
                     + status.directory_entries
-                    + status.index_entries
                     == 0)
             })
             .await?;

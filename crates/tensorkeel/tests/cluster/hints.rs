@@ -144,6 +144,15 @@ async fn the_keys_of_a_put_are_found_alone_if_its_host_owned_no_shard_and_stalls
     each_is_found_alone(&cluster.caches[2], 0..8).await
 }
 
+/// Of what a chain has inherited, only the chunks' first keys lead to it.
+async fn each_front_is_found(cache: &tensorkeel_client::Cache, numbers: Range<u32>) -> Result<()> {
+    for len in 1..=numbers.len() {
+        let front = &keys(numbers.clone())[..len];
+        eventually("it is found", async || Ok(cache.prefix_len(front).await? as usize == len)).await?;
+    }
+    Ok(())
+}
+
 /// Has `writer` put 40 keys from `first` on, and `rewinder` go on from the tenth with the key `next`.
 async fn rewind(
     cluster: &Fixture,
@@ -154,7 +163,10 @@ async fn rewind(
 ) -> Result<Range<u32>> {
     let kept = first..first + 10;
     cluster.caches[writer].put(blocks(kept.clone(), 64)).await?;
-    cluster.caches[writer].put_after(keys(kept.clone()).pop(), blocks(kept.end..first + 40, 64)).await?;
+    cluster.caches[writer]
+        .with_each_key()
+        .put_after(keys(kept.clone()).pop(), blocks(kept.end..first + 40, 64))
+        .await?;
     assert_eq!(cluster.caches[rewinder].resolve(&keys(kept.clone())).await?.len(), 10);
     cluster.caches[rewinder].put_after(keys(kept.clone()).pop(), blocks(next..next + 1, 64)).await?;
     Ok(kept)
@@ -174,7 +186,7 @@ async fn a_rewound_conversation_is_found_after_it_has_moved_and_its_first_host_h
 
     // The chain's new home has the keys in its own memory, so only another host shows that their hints are back.
     let asker = if cluster.status(2).await?.home_chains == 0 { 2 } else { 3 };
-    each_is_found_alone(&cluster.caches[asker], kept.clone()).await?;
+    each_front_is_found(&cluster.caches[asker], kept.clone()).await?;
     for cache in &cluster.caches[2..] {
         assert_eq!(numbers(&cache.resolve(&keys(kept.clone())).await?), Vec::from_iter(kept.clone()));
     }
@@ -196,14 +208,14 @@ async fn a_rewound_conversation_is_found_after_the_shard_of_its_first_chain_is_l
     let next = (1000..).find(|number| !lost.contains(&group(*number)[0])).unwrap();
     let home = (0..5).find(|host| !lost.contains(host)).unwrap();
     let kept = rewind(&cluster, home, home, 0, next).await?;
-    eventually("all are announced", async || Ok(total(&cluster, |it| it.indexed_keys).await? == 41)).await?;
+    eventually("all are announced", async || Ok(total(&cluster, |it| it.indexed_keys).await? == 42)).await?;
 
     lost.into_iter().try_for_each(|host| cluster.pause(host))?;
     try_join_all(lost.map(|host| cluster.kill(host))).await?;
     try_join_all(lost.map(|host| cluster.restart(host, Disk::Same))).await?;
     eventually("the first chain has gone", async || Ok(cluster.status(home).await?.home_chains == 1)).await?;
 
-    each_is_found_alone(&cluster.caches[lost[0]], kept.clone()).await?;
+    each_front_is_found(&cluster.caches[lost[0]], kept.clone()).await?;
     assert_eq!(numbers(&cluster.caches[lost[1]].resolve(&keys(kept.clone())).await?), Vec::from_iter(kept));
     Ok(())
 }

@@ -122,7 +122,7 @@ async fn a_session_is_found_behind_keys_that_were_put_after_it() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_long_session_has_one_index_entry_that_survives_a_move_and_the_death_of_its_owner() -> Result<()> {
+async fn a_long_session_has_few_hints_that_survive_a_move_and_the_death_of_their_owner() -> Result<()> {
     let cluster = Fixture::start(5).await?;
     let mut head = 0;
     while cluster.owner_of(NAMESPACE, &format!("head-{head}")).await? != 0 {
@@ -135,7 +135,10 @@ async fn a_long_session_has_one_index_entry_that_survives_a_move_and_the_death_o
     for turn in all.chunks(10) {
         session.append(turn.to_vec()).await?;
     }
-    assert_eq!(total(&cluster, |status| status.index_entries).await?, 1);
+    // Those of its first append, the first key of each later one, and a sample.
+    let hints = async || total(&cluster, |status| status.indexed_keys).await;
+    eventually("they are published", async || Ok(hints().await? >= 10 + 19)).await?;
+    assert!(hints().await? < 10 + 19 + 25);
 
     cluster.caches[1].move_to("agent", &cluster.name(2)).await?;
     cluster.kill(0).await?;

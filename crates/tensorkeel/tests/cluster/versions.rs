@@ -100,13 +100,14 @@ async fn a_put_on_a_host_that_missed_a_drop_inherits_nothing_that_was_dropped() 
     let view = cluster.caches[1].resolve(&keys(0..8)).await?;
     assert_eq!(view.len(), 8);
 
+    let writer = cluster.caches[1].with_each_key();
     let heal = async {
         sleep(Duration::from_millis(300)).await;
         cluster.heal().await
     };
-    let (_, healed) = tokio::join!(cluster.caches[1].put_after(keys(7..8).pop(), signed(8..40, 1)), heal);
+    let (_, healed) = tokio::join!(writer.put_after(keys(7..8).pop(), signed(8..40, 1)), heal);
     healed?;
-    eventually("it is stored", async || Ok(cluster.caches[1].put(signed(8..40, 1)).await.is_ok())).await?;
+    eventually("it is stored", async || Ok(writer.put(signed(8..40, 1)).await.is_ok())).await?;
     each_is_found_alone(&cluster.caches[2], 8..40).await?;
 
     eventually("it has heard", async || Ok(served(&cluster.caches[1], 0..8).await?.is_empty())).await?;
@@ -245,7 +246,8 @@ impl Straddling {
         let start = key_in(&shard, first + 1);
         cache.put(signed(first..first + 1, 0)).await?;
         let second = start..start + len;
-        let versions = cache.put_after(keys(first..first + 1).pop(), signed(second.clone(), 0)).await?;
+        let versions =
+            cache.with_each_key().put_after(keys(first..first + 1).pop(), signed(second.clone(), 0)).await?;
         Ok(Self { cluster, shard, hosts, first: first..first + 1, second, versions })
     }
 

@@ -142,7 +142,9 @@ class Tokens:
                 msgspec.msgpack.encode(self._record(request, start + at)) for at in range(first, len(keys))
             ]:
                 after = keys[first - 1] if first else None
-                put = partial(cache.put, keys[first:], records, after=after, timeout=_TIMEOUT_S)
+                put = partial(
+                    cache.put, keys[first:], records, after=after, each_key=True, timeout=_TIMEOUT_S
+                )
                 try:
                     put(freed_with=session)
                 except ValueError:

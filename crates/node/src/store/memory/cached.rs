@@ -22,7 +22,6 @@ pub struct Cached {
     memory: Rc<Memory>,
     pub(super) entry: EntryId,
     class: Cell<Class>,
-    is_announced: Cell<bool>,
     /// A chain lists the chunk, so that it is found by its keys for as long as this lives.
     is_keyed: bool,
     /// Without one, its session cannot read back what the drives keep for another.
@@ -59,8 +58,7 @@ impl Memory {
                 self.first_chains.borrow_mut().insert(chunk.id, session.clone());
             }
         }
-        let (class, is_announced) = (Cell::new(class), Cell::new(false));
-        Cached { memory: self.clone(), entry, class, is_announced, is_keyed, has_stripe }
+        Cached { memory: self.clone(), entry, class: Cell::new(class), is_keyed, has_stripe }
     }
 
     /// Enters a chunk's keys in the index of a namespace, or takes them out.
@@ -86,9 +84,6 @@ impl Memory {
         if table.get(entry).payload().and_then(Content::sound_chunk).is_none() {
             table.update(entry, |tag, content| {
                 *content = Some(Content::of(chunk.clone(), entry, tag, &self.keys));
-                if tag.is_unannounced() {
-                    self.unannounced.notify_one();
-                }
             });
         }
     }
@@ -155,11 +150,6 @@ impl Memory {
         Some(ChunkRef { stripe: Some(entry.tag.stripe?), ..ChunkRef::bare(chunk, 1, entry.tag.bytes) })
     }
 
-    /// Returns once a chunk may have become [unannounced](Cached::is_unannounced).
-    pub(crate) async fn has_unannounced(&self) {
-        self.unannounced.notified().await;
-    }
-
     /// Keeps a shard of weights that nobody uses, as a spare.
     pub(crate) fn keep_weights(self: &Rc<Self>, shard: Arc<dyn Any>, bytes: u64) -> Cached {
         // Reservations count with their padding, so what makes room for them must too.
@@ -170,8 +160,13 @@ impl Memory {
         table.touch([entry], Use::Session, None);
         table.update(entry, |_, content| *content = Some(Content::Weights(Box::new((shard, bytes)))));
         self.wake();
-        let (class, is_announced) = (Cell::new(Class::Spare), Cell::new(false));
-        Cached { memory: self.clone(), entry, class, is_announced, is_keyed: false, has_stripe: false }
+        Cached {
+            memory: self.clone(),
+            entry,
+            class: Cell::new(Class::Spare),
+            is_keyed: false,
+            has_stripe: false,
+        }
     }
 
     /// The chunk, if it is here and will stay until it is evicted.
@@ -322,23 +317,6 @@ impl Cached {
             .then_some(self.entry)
     }
 
-    /// Whether the hints of its keys lead to the chain that has this reference.
-    pub(crate) fn is_announced(&self) -> bool {
-        self.is_announced.get()
-    }
-
-    /// Whether a chain lists it, and that is so of no reference to it.
-    pub(crate) fn is_unannounced(&self) -> bool {
-        self.memory.residency.borrow().table.get(self.entry).tag.is_unannounced()
-    }
-
-    /// Makes it [announced](Self::is_announced).
-    pub(crate) fn mark_announced(&self) {
-        if !self.is_announced.replace(true) {
-            self.memory.residency.borrow_mut().table.tag_mut(self.entry).announced += 1;
-        }
-    }
-
     /// Says why it is wanted now.
     #[inline]
     pub(crate) fn set_class(&self, class: Class) {
@@ -357,7 +335,7 @@ impl Cached {
 
 impl Drop for Cached {
     fn drop(&mut self) {
-        let Self { memory, entry, class, is_announced, is_keyed, has_stripe } = self;
+        let Self { memory, entry, class, is_keyed, has_stripe } = self;
         if !*has_stripe && class.get() == Class::Primary {
             memory.residency.borrow_mut().table.count_unbacked(*entry, -1);
         }
@@ -366,13 +344,6 @@ impl Drop for Cached {
             table.tag_mut(*entry).keyed -= 1;
             if table.get(*entry).tag.keyed == 0 && table.get(*entry).references() > 1 {
                 table.update(*entry, |tag, content| memory.set_keyed_in(*entry, tag, content, None));
-            }
-        }
-        if is_announced.get() {
-            let table = &mut memory.residency.borrow_mut().table;
-            table.tag_mut(*entry).announced -= 1;
-            if table.get(*entry).tag.is_unannounced() && table.get(*entry).references() > 1 {
-                memory.unannounced.notify_one();
             }
         }
         let tag = memory.residency.borrow_mut().release(|| memory.clock.now(), *entry, class.get());

@@ -33,8 +33,6 @@ pub(super) struct Tag {
     pub(super) keyed_in: Option<Namespace>,
     /// How many of its references are of chains that list it.
     pub(super) keyed: u32,
-    /// How many of its references are of chains to which the hints of its keys lead.
-    pub(super) announced: u32,
 }
 
 /// The memory of an entry.
@@ -65,12 +63,7 @@ impl Tag {
             is_unconfirmed: false,
             keyed_in: None,
             keyed: 0,
-            announced: 0,
         }
-    }
-
-    pub(super) fn is_unannounced(&self) -> bool {
-        self.keyed_in.is_some() && self.announced == 0
     }
 }
 

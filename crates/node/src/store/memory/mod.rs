@@ -74,7 +74,6 @@ pub struct Memory {
     acted: Notify,
     /// Memory has been reserved, so there may be something to pack.
     may_pack: Notify,
-    unannounced: Notify,
     admission_changed: Notify,
     views_may_follow: Notify,
     verifying: tokio::sync::Mutex<()>,
@@ -149,8 +148,7 @@ impl Memory {
             }
         });
         let residency = RefCell::new(Residency::new(ArenaAllocator(arena.clone()), release_wait));
-        let (entries, keys, quotas, is_serving_waiters, acted, unannounced, admission_changed) =
-            Default::default();
+        let (entries, keys, quotas, is_serving_waiters, acted, admission_changed) = Default::default();
         let clock = Clock::start();
         Rc::new(Self {
             arena,
@@ -168,7 +166,6 @@ impl Memory {
             released,
             acted,
             may_pack: Notify::new(),
-            unannounced,
             verifying: tokio::sync::Mutex::default(),
             damaged_chunks: Cell::new(0),
             has_reads: Cell::new(false),

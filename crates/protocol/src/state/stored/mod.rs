@@ -19,7 +19,7 @@ use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 use super::attachment::name_of;
 use super::erasures::Erasures;
 use super::frees::Frees;
-use super::keys::{Fingerprint, Run};
+use super::keys::{Fingerprint, Mark};
 use super::receipts::{Account, Receipts};
 use super::{
     Anchor, AttachedTo, Holder, Move, Origin, RequestId, Session, ShardState, ShardTime, Terms, Verdict,
@@ -82,10 +82,14 @@ impl Checkpoint {
             make_room(&mut writer, 1 + session.chunks.len());
             store_session(&mut writer, id, session);
         }
-        for (chain, Run { first, keys }) in keys.runs_from(Bound::Unbounded) {
-            make_room(&mut writer, keys.len());
-            let fingerprints = keys.iter().flat_map(|key| key.0).collect();
-            writer.part.keys.push(stored::Keys { chain: chain.0, first: *first, fingerprints });
+        for (record, run) in keys.runs_from(Bound::Unbounded) {
+            make_room(&mut writer, run.marks.len());
+            let gap = |next: &mut u32, &Mark { position, .. }: &Mark| {
+                Some(position.wrapping_sub(std::mem::replace(next, position.wrapping_add(1))))
+            };
+            let (gaps, fingerprints) =
+                (run.marks.iter().scan(0, gap).collect(), run.marks.iter().flat_map(|it| it.key.0).collect());
+            writer.part.keys.push(stored::Keys { record: record.0, first: 0, fingerprints, gaps });
         }
         writer.part.write(body);
     }
@@ -94,7 +98,7 @@ impl Checkpoint {
     pub fn load(parts: impl IntoIterator<Item = Result<Part>>) -> Result<Vec<Self>> {
         let mut checkpoints = Vec::new();
         for part in parts {
-            // The index is derived from the chains alone, so the links of earlier formats are left out.
+            // The index is derived from the records alone, so the links of earlier formats are left out.
             let Part { shard, namespaces, nodes, sessions, chunks, links: _, keys } = part?;
             checkpoints.extend(shard.map(load_shard).transpose()?);
             let Self { state, .. } =
@@ -105,16 +109,21 @@ impl Checkpoint {
             for session in sessions {
                 let (id, session) = load_session(session, &namespaces, &nodes, &mut chunks)?;
                 check(state.sessions.get(&id).is_none(), "a session is listed twice")?;
+                state.keys.write(&id, &session, 0, &session.chunks, &[]);
                 state.sessions.extend(id, session);
             }
             check(chunks.len() == 0, "some chunks belong to no session")?;
-            for stored::Keys { chain, first, fingerprints } in keys {
+            for stored::Keys { record, first, fingerprints, gaps } in keys {
                 let (keys, rest) = fingerprints.as_chunks();
                 check(rest.is_empty(), "a key is cut short")?;
-                state.keys.extend(
-                    KeyId(chain),
-                    &Run { first, keys: keys.iter().copied().map(Fingerprint).collect() },
-                );
+                check(gaps.is_empty() || gaps.len() == keys.len(), "some keys have no position")?;
+                let gaps = gaps.into_iter().chain(std::iter::repeat(0));
+                let marks = keys.iter().zip(gaps).scan(first, |next, (key, gap)| {
+                    let position = next.wrapping_add(gap);
+                    *next = position.wrapping_add(1);
+                    Some(Mark { position, key: Fingerprint(*key) })
+                });
+                state.keys.add(KeyId(record), &Vec::from_iter(marks.filter(|it| it.key.0 != [0; 6])));
             }
         }
         Ok(checkpoints)

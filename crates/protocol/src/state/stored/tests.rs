@@ -17,6 +17,11 @@ fn chunk(number: u32) -> ChunkRef {
     ChunkRef { stripe, ..bare }
 }
 
+fn list(state: &mut ShardState, id: SessionId, record: Session) {
+    state.keys.write(&id, &record, 0, &record.chunks, &[]);
+    state.sessions.extend(id, record);
+}
+
 /// It has a different value in each field that format 9 had. The files beside this are what two formats made of it.
 fn sample() -> Checkpoint {
     let namespaces = ["one", "other"].map(|it| Namespace::new(it).unwrap());
@@ -40,11 +45,11 @@ fn sample() -> Checkpoint {
         };
         let (namespace, key) = (&namespaces[number as usize % 2], KeyId(number.into()));
         let name = Name::new(&format!("agent-{number}")).unwrap();
-        state.sessions.extend(SessionId { name, namespace: namespace.clone() }, session);
+        list(&mut state, SessionId { name, namespace: namespace.clone() }, session);
         let terms = Terms { since: Stamp::default(), anchor: None };
         let attached_to =
             Some(Arc::new(AttachedTo { session: SessionId::chain(namespace, KeyId(21)), terms }));
-        state.sessions.extend(SessionId::chain(namespace, key), Session { attached_to, ..plain });
+        list(&mut state, SessionId::chain(namespace, key), Session { attached_to, ..plain });
     }
     use Verdict::*;
     let verdicts = [Applied, AlreadyThere, Missing, Superseded, Conflict, Frozen, Cancelled, Stale, Full];
@@ -104,14 +109,15 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
             terms: Terms { since: stamp(6), anchor: Some(Anchor { blocks: 4, chunk: 5 }) },
         };
         session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
-        large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
+        list(&mut large.state, SessionId::chain(&namespace, KeyId(number.into())), session);
         large.state.frees.insert(
             (stamp(number.into()), ShardTime(5)),
             &SessionId::chain(&namespace, KeyId(number.into())),
         );
         large.state.erasures.insert(&number.to_string(), number.into());
-        let keys = vec![Fingerprint([number as u8; 6]); number as usize % 3];
-        large.state.keys.extend(KeyId(number.into()), &Run { first: number, keys });
+        let marks =
+            (0..number % 3).map(|it| Mark { position: 2 + 3 * it, key: Fingerprint([1 | number as u8; 6]) });
+        large.state.keys.add(KeyId(number.into()), &Vec::from_iter(marks));
     }
     let saved = [sample(), large, sample()];
 
@@ -153,4 +159,22 @@ fn a_chain_of_an_earlier_format_keeps_what_it_inherited_and_the_session_to_which
 
     let record = loaded[0].state.session(&chain).unwrap();
     assert_eq!((record.first_own(), record.attached_to.as_ref().unwrap().terms.since), (2, stamp(7)));
+}
+
+#[test]
+fn the_keys_of_a_chain_of_an_earlier_format_are_each_found() {
+    let (mut old, namespace) = (sample(), Namespace::new("old").unwrap());
+    (old.state.sessions, old.state.keys) = Default::default();
+    let record = Session::new(stamp(1), node(1), vec![chunk(5)]);
+    old.state.sessions.extend(SessionId::chain(&namespace, KeyId(7)), record);
+    let body = body_of(&[old]);
+    let mut part = read(&body).unwrap().unwrap().1.next().unwrap().unwrap();
+    let fingerprints = [[2; 6], [0; 6], [4; 6], [5; 6]].concat();
+    part.keys.push(stored::Keys { record: 7, first: 2, fingerprints, gaps: Vec::new() });
+
+    let loaded = Checkpoint::load([Ok(part)]).unwrap();
+
+    let hints = Vec::from_iter(loaded[0].state.keys.hints().map(|it| (it.place.position, it.key)));
+    let first = (0, Fingerprint::of(chunk(5).first_key.within(&namespace)));
+    assert_eq!(hints, [first, (2, Fingerprint([2; 6])), (4, Fingerprint([4; 6])), (5, Fingerprint([5; 6]))]);
 }
