@@ -26,7 +26,21 @@ Gone: `describer`, `index_entries`, `prefix_index`, `matching`, `manifests`, `or
 
 ## Figures
 
-FIGURES
+The machine was busy, at a load of 70 to 120 on 32 cores, and the builds had the tests' profile. Each figure is one run, with the old index first. So trust the counts, and not the times.
+
+| old, then new | hit ratio | missed blocks | messages a turn | µs of the nodes a turn | bytes a block |
+|---|---|---|---|---|---|
+| `harbor --hosts 12` | 1, 1 | 0, 0 | 11.5, 12.1 | 2,131, 2,285 | 194, 204 |
+| the same by keys | 0.977, 0.977 | 0, 0 | 13.8, 13.5 | 2,572, 2,733 | 298, 241 |
+| `conversation` | 0.328, 0.328 | 11,150, 11,108 | 52.6, 53.6 | 11,465, 10,278 | 1,764, 1,600 |
+| `hot --by-keys --load 0.015`, new first | 0.978, 0.978 | 0, 0 | 47.5, 43.6 | 9,827, 8,565 | 6,793, 6,700 |
+| `archive --load 0.05`, with an eighth of its memory | 0.968, 0.968 | 0, 0 | 153, 146 | 34,452, 34,394 | 404, 428 |
+
+At a load of 0.05, `hot` overloaded the machine in both. The old index had a median of 0.3 s and missed 37 blocks, on 2.7 cores. The new one had 15 s and missed 20,361, on the 2.0 cores that it got.
+Its time a turn was 5% higher. The cause was not traced, and that pair should be repeated on a quiet machine: a silent owner now gives a miss where it gave a wait.
+
+A search and a put at home take 8 messages, for 10 keys or 1,000, and a story holds that. `node` and `protocol` have about 900 lines fewer, with their tests.
+A marked key takes 10 bytes in each replica, where a chain's took 6. So a put that is indexed by each key costs 12 bytes a block more than before.
 
 ## What failed on the way
 

@@ -172,7 +172,8 @@ class TensorkeelStorage(HiCacheStorage):
                 for start in _page_starts(pool, transfer.host_indices)
                 for part in pool.get_data_page(start).view(torch.uint8).flatten().split(self._part.max_bytes)
             ]
-            stored = self._put(partial(tk.Cache.put, keys=keys, buffers=parts, timeout=self._layer.timeout))
+            put = partial(tk.Cache.put, keys=keys, buffers=parts, each_key=True, timeout=self._layer.timeout)
+            stored = self._put(put)
             results[transfer.name] = [stored is not None] * len(transfer.keys or ())
         return results
 
@@ -373,7 +374,8 @@ class TensorkeelStorage(HiCacheStorage):
                 operation.turn = self._turn(sglang_operations.within(cache), operation, ends)
             if operation.turn:
                 return operation.turn.append(keys, buffers, at=position, timeout=timeout)
-            return cache.put(keys, buffers, after=_keys(last, ends)[-1] if last else None, timeout=timeout)
+            after = _keys(last, ends)[-1] if last else None
+            return cache.put(keys, buffers, after=after, each_key=True, timeout=timeout)
 
         return len(self._put(store) or ()) == len(keys)
 
