@@ -74,7 +74,7 @@ async fn a_stream_by_keys_that_has_waited_for_memory_still_has_the_chains_that_i
     let cluster = hosts(3, 32).await?;
     let (cache, all) = (&cluster.caches[1], keys(0..64));
     cluster.caches[0].put(blocks(0..32, 10_000)).await?;
-    cluster.caches[2].put_after(Some(all[31].clone()), blocks(32..64, 10_000)).await?;
+    cluster.caches[2].with_each_key().put_after(Some(all[31].clone()), blocks(32..64, 10_000)).await?;
     eventually("it is hinted", async || Ok(cache.prefix_len(&all[40..]).await? == 24)).await?;
     let busy = cache.open("busy").await?;
     busy.append(blocks(100..129, MIB)).await?;
