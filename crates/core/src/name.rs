@@ -167,11 +167,10 @@ impl SessionId {
     }
 
     /// What stands for it in the index of keys. It falls in the same slot.
+    ///
+    /// It is not [`Self::hash_key`], since format 9 named a chain after that.
     pub fn record_key(&self) -> KeyId {
-        match self.reserved_key() {
-            Some(key) if self.is_recovered() => KeyId::in_slot(key.slot(), self.hash_key().0 as u32),
-            chain => chain.unwrap_or_else(|| self.hash_key()),
-        }
+        self.as_chain().unwrap_or_else(|| KeyId::in_slot(self.slot(), !(self.hash_key().0 as u32)))
     }
 
     /// Where the session falls among the shards.

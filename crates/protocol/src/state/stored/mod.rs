@@ -96,11 +96,12 @@ impl Checkpoint {
 
     /// The checkpoints that consist of `parts`.
     pub fn load(parts: impl IntoIterator<Item = Result<Part>>) -> Result<Vec<Self>> {
-        let mut checkpoints = Vec::new();
+        let (mut checkpoints, mut further) = (Vec::new(), Vec::new());
         for part in parts {
             // The index is derived from the records alone, so the links of earlier formats are left out.
             let Part { shard, namespaces, nodes, sessions, chunks, links: _, keys } = part?;
             checkpoints.extend(shard.map(load_shard).transpose()?);
+            further.resize_with(checkpoints.len(), Vec::new);
             let Self { state, .. } =
                 checkpoints.last_mut().ok_or_else(|| malformed("a part has no shard"))?;
             let namespaces = namespaces.iter().map(|it| Namespace::new(it).map_err(Unreadable::malformed));
@@ -109,7 +110,6 @@ impl Checkpoint {
             for session in sessions {
                 let (id, session) = load_session(session, &namespaces, &nodes, &mut chunks)?;
                 check(state.sessions.get(&id).is_none(), "a session is listed twice")?;
-                state.keys.write(&id, &session, 0, &session.chunks, &[]);
                 state.sessions.extend(id, session);
             }
             check(chunks.len() == 0, "some chunks belong to no session")?;
@@ -123,8 +123,15 @@ impl Checkpoint {
                     *next = position.wrapping_add(1);
                     Some(Mark { position, key: Fingerprint(*key) })
                 });
-                state.keys.add(KeyId(record), &Vec::from_iter(marks.filter(|it| it.key.0 != [0; 6])));
+                let marks = Vec::from_iter(marks.filter(|it| it.key.0 != [0; 6]));
+                further.last_mut().expect("it has a shard").push((KeyId(record), marks));
             }
+        }
+        for (Self { state, .. }, further) in checkpoints.iter_mut().zip(further) {
+            for (id, record) in state.sessions.iter().filter(|(_, record)| record.len > 0) {
+                state.keys.write(id, record, 0, &record.chunks, &[]);
+            }
+            further.into_iter().for_each(|(record, marks)| state.keys.add(record, &marks));
         }
         Ok(checkpoints)
     }

@@ -109,7 +109,8 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
             terms: Terms { since: stamp(6), anchor: Some(Anchor { blocks: 4, chunk: 5 }) },
         };
         session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
-        list(&mut large.state, SessionId::chain(&namespace, KeyId(number.into())), session);
+        let head = KeyId(100 + u64::from(number));
+        list(&mut large.state, SessionId::chain(&namespace, head), session);
         large.state.frees.insert(
             (stamp(number.into()), ShardTime(5)),
             &SessionId::chain(&namespace, KeyId(number.into())),
@@ -117,7 +118,7 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
         large.state.erasures.insert(&number.to_string(), number.into());
         let marks =
             (0..number % 3).map(|it| Mark { position: 2 + 3 * it, key: Fingerprint([1 | number as u8; 6]) });
-        large.state.keys.add(KeyId(number.into()), &Vec::from_iter(marks));
+        large.state.keys.add(head, &Vec::from_iter(marks));
     }
     let saved = [sample(), large, sample()];
 
