@@ -28,5 +28,7 @@ An independent tester (a model) found two faults in the first build.
 
 - A short rewind takes one more commit, and still waits for both backups. One entry could do both, and would then remove nothing.
 - Dropped reasoning stays until it is evicted, as it does without an id.
+- After an agent has compacted its context, the session lists the dead conversation until the new one is four times as long. The hits stay, but moves, spares and the picker serve the dead one.
+  A branch could take the list once that has not grown for a few turns. The parent of a long sub-agent would then be written again each time.
 - A move, a prefetch and a pin do not take branches along.
 - Each put of a branch is a chain of its own, so a new host follows them one after another.

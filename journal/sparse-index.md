@@ -47,6 +47,7 @@ A marked key takes 10 bytes in each replica, where a chain's took 6. So a put th
 - A search looked at a session's first key only if the sampled key behind had no hint. While hints were half published, that key named some sessions and hid the newer ones.
 - Three announced places for a key hid 77 of 80 sessions that had just been written. Up to 256 are now kept, and given to a search that the first three have failed.
 - With one kind of hint for sessions, five writers of a first key hid the only fork that had the rest.
+- A session's marks were first kept under the hash of its name. A chain of that name stands for the session in format 9, and each question about that erased them.
 - A lead that had found no room counted as tried, so full memory became a miss.
 
 ## What is given up, and what is left
