@@ -168,7 +168,7 @@ impl SessionId {
 
     /// What stands for it in the index of keys. It falls in the same slot.
     ///
-    /// It is not [`Self::hash_key`], since format 9 named a chain after that.
+    /// It is not [`Self::hash_key`], since a chain of that name stands for the session in format 9.
     pub fn record_key(&self) -> KeyId {
         self.as_chain().unwrap_or_else(|| KeyId::in_slot(self.slot(), !(self.hash_key().0 as u32)))
     }
