@@ -36,8 +36,9 @@ The machine was busy, at a load of 70 to 120 on 32 cores, and the builds had the
 | `hot --by-keys --load 0.015`, new first | 0.978, 0.978 | 0, 0 | 47.5, 43.6 | 9,827, 8,565 | 6,793, 6,700 |
 | `archive --load 0.05`, with an eighth of its memory | 0.968, 0.968 | 0, 0 | 153, 146 | 34,452, 34,394 | 404, 428 |
 
-At a load of 0.05, `hot` overloaded the machine in both. The old index had a median of 0.3 s and missed 37 blocks, on 2.7 cores. The new one had 15 s and missed 20,361, on the 2.0 cores that it got.
-Its time a turn was 5% higher. The cause was not traced, and that pair should be repeated on a quiet machine: a silent owner now gives a miss where it gave a wait.
+With `--load 0.05`, `hot` overloaded the machine in both. The old index had a median of 0.3 s and missed 37 blocks, on 2.7 cores. The new one had 15 s and missed 20,361, on the 2.0 cores that it got.
+Repeated on the machine at a load of 40, with the new one first, neither missed a block. The old had a median of 5.3 ms, 23.7 messages and 5,139 µs, and the new 8.0 ms, 22.9 and 5,393.
+The first pair's cause was not traced. A silent owner now gives a miss where it gave a wait, so a starved cluster may miss more than before.
 
 A search and a put at home take 8 messages, for 10 keys or 1,000, and a story holds that. `node` and `protocol` have about 900 lines fewer, with their tests.
 A marked key takes 10 bytes in each replica, where a chain's took 6. So a put that is indexed by each key costs 12 bytes a block more than before.
