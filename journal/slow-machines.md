@@ -74,6 +74,18 @@ Slow owners kept their seats, although health marks exist. By reading, both the 
 Both now go by the time waited. The verdict is still relative, eight times the others' mean, and one member in eight is marked at most.
 In `stories/gray.rs`, a host that pauses for 120 ms three times a second loses its shards, and no other host's turn then takes 30 ms. Nobody is marked when all are starved. The old rule was not run on that story.
 
+**A rhythm hid from the probes.** In a later story, one of 24 hosts pauses for 0.2 s twice a second, and it was not marked in 20 s. By reading, complaints come as a stall ends, and probes every 250 ms then all fall between the stalls.
+The table has the share of other hosts' turns over 50 ms, in virtual time, for each 5 s.
+
+| | 0 s | 5 s | 10 s | 15 s |
+|---|---|---|---|---|
+| one probe a round: sessions, seed 0 | 3.0% | 2.2% | 2.0% | 2.8% |
+| rounds of random length: three of four runs | 2.8 to 4.5% | 0 | 0 | 0.2% |
+| the fourth | 4.5% | 4.5% | 3.3% | 0.2% |
+| **two probes a round, of which the longer counts** | 2.6 to 4.3% | 0 | 0 | 0.2% |
+
+The last row is of four runs: sessions and keys, with two seeds. Random rounds left each verdict to chance, and failed the earlier story too.
+
 ## Three racks
 
 With 72 racks, one shard had both backups on the one slow machine, which made 76% of that run's tail. The second backup is now sought outside the racks of both the owner and the first.

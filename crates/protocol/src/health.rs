@@ -71,7 +71,7 @@ pub struct Examination {
     controls: [Duration; CONTROLS],
 }
 
-/// One round: the suspect and some other hosts were probed at once.
+/// One round: the suspect and some other hosts were probed at once, twice. The longer time counts.
 #[derive(Debug)]
 pub struct Round {
     /// How long the suspect took, if it answered.

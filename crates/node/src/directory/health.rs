@@ -165,10 +165,18 @@ impl Directory {
         let (mut examination, padding) = (Examination::default(), Bytes::from(vec![0; PROBE_BYTES]));
         loop {
             let (began, pulse) = (Instant::now(), self.links.pulse(suspect));
-            let probe = async |node: &NodeId| {
+            let probe_at = async |node: NodeId, at: Instant| {
+                sleep_until(at).await;
+                let sent = Instant::now();
                 let answer =
-                    self.health.calls.call(*node, Question::Probe(padding.clone()), began + ROUND).await;
-                answer.map(|_| began.elapsed())
+                    self.health.calls.call(node, Question::Probe(padding.clone()), sent + ROUND).await;
+                answer.map(|_| sent.elapsed())
+            };
+            // With one a round, all could fall between the stalls of a host that has a rhythm too.
+            let probe = async |node: &NodeId| {
+                let (first, second) =
+                    tokio::join!(probe_at(*node, began), probe_at(*node, began + ROUND / 2));
+                Some(first?.max(second?))
             };
             let (took, controls, ()) = tokio::join!(
                 probe(&suspect),

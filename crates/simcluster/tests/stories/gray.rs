@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use tensorkeel_core::NodeKey;
 use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const SICK: usize = 0;
 const OTHERS: [usize; 4] = [1, 2, 3, 4];
@@ -188,4 +188,63 @@ fn a_fetch_goes_around_one_path_that_loses_large_packets() {
         assert_eq!(sim.cache(1).read("agent").await?.len(), 6);
         Ok(())
     });
+}
+
+/// The share of other hosts' turns that take over 50 ms, in each 5 s, while one of 24 pauses for 0.2 s twice a second.
+async fn late_bystanders(by_keys: bool) -> Result<Vec<f64>> {
+    const HOSTS: u64 = 24;
+    const AGENTS: u64 = 96;
+    let sim = Sim::start(Shape::with_drives(HOSTS as usize)).await;
+    let start = Instant::now();
+    let agent = async |agent: u64| {
+        let (mut host, first, mut waits) = (agent % HOSTS, agent << 32, Vec::new());
+        for count in 0..20 {
+            sleep_until(start + Duration::from_millis(1000 * count + 1000 * agent / AGENTS)).await;
+            host = if (agent + count).is_multiple_of(10) { (host + 1 + agent % 7) % HOSTS } else { host };
+            let (began, cache) = (Instant::now(), sim.cache(host as usize));
+            let keys = Vec::from_iter((first..first + 4 * count).map(key));
+            let new = Vec::from_iter((0..4).map(|it| block(first + 4 * count + it, 64)));
+            if by_keys {
+                let prompt = [keys, new.iter().map(|it| it.0.clone()).collect()].concat();
+                ensure!(cache.resolve(&prompt).await?.missed() == 4);
+                cache.put(new).await?;
+            } else {
+                let turn = cache.turn(&format!("agent-{agent}")).await?;
+                ensure!(turn.resolve(&keys[..]).await?.missed() == 0);
+                turn.append(keys.len() as u32, new).await?;
+            }
+            waits.extend((host != SICK as u64).then_some((count / 5, began.elapsed())));
+        }
+        Ok(waits)
+    };
+    let stalls = async {
+        loop {
+            sleep(Duration::from_millis(300)).await;
+            sim.pause(SICK);
+            sleep(Duration::from_millis(200)).await;
+            sim.resume(SICK);
+        }
+    };
+    let waits = tokio::select! {
+        waits = try_join_all((0..AGENTS).map(agent)) => waits?.concat(),
+        never = stalls => never,
+    };
+    let share = |step| {
+        let waits = Vec::from_iter(waits.iter().filter(|(it, _)| *it == step));
+        waits.iter().filter(|(_, wait)| *wait > Duration::from_millis(50)).count() as f64 / waits.len() as f64
+    };
+    Ok((0..4).map(share).collect())
+}
+
+/// What is left are the turns that leave that host, and need its blocks.
+#[test]
+fn one_stalling_host_of_24_soon_delays_hardly_any_turns_but_its_own() {
+    async fn check(by_keys: bool) -> Result<()> {
+        let shares = late_bystanders(by_keys).await?;
+        println!("by keys: {by_keys}, {shares:.4?}");
+        ensure!(shares[2..].iter().all(|share| *share < 0.005), "{shares:?}");
+        Ok(())
+    }
+    story(async || check(false).await);
+    story(async || check(true).await);
 }
