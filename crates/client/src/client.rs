@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{
-    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Part, Partition, Request, Response, Trace,
+    AdminRequest, ClusterMap, FetchLimit, MANY_TURNS, NodeStatus, Part, Partition, Request, Response, Trace,
 };
 use tensorkeel_core::{Error, Name, Namespace, Result};
 
@@ -59,6 +59,8 @@ struct Endpoint {
     current: Mutex<Arc<Connection>>,
     /// Held while reconnecting, so that many callers make one connection.
     reconnecting: Arc<tokio::sync::Mutex<()>>,
+    /// Each turn has a clone while it waits for an open or an append.
+    waiting_turns: Arc<()>,
 }
 
 impl Client {
@@ -86,7 +88,13 @@ impl Client {
         let what = format!("connecting to {}: its node may be paused, or still starting", path.display());
         let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
         let reconnecting = Default::default();
-        let endpoint = Endpoint { path, paging, current: Mutex::new(connection), reconnecting };
+        let endpoint = Endpoint {
+            path,
+            paging,
+            current: Mutex::new(connection),
+            reconnecting,
+            waiting_turns: Arc::default(),
+        };
         Ok(Self {
             endpoint: Arc::new(endpoint),
             timeout: DEFAULT_TIMEOUT,
@@ -255,6 +263,16 @@ impl Client {
     /// How many calls the node has yet to answer, of all clones.
     pub(crate) fn unanswered(&self) -> usize {
         self.endpoint.current.lock().wire.unanswered()
+    }
+
+    /// Counts a turn as waiting while the result lives. The node sees neither those in its socket, nor that they are turns.
+    pub(crate) fn count_waiting_turn(&self) -> Arc<()> {
+        let turns = Arc::strong_count(&self.endpoint.waiting_turns) as u32;
+        if turns >= MANY_TURNS {
+            let connection = self.endpoint.current.lock().clone();
+            connection.wire.post(Request::TurnsWait(turns));
+        }
+        self.endpoint.waiting_turns.clone()
     }
 
     /// A whole public call that consists of one request.

@@ -125,6 +125,7 @@ impl Dispatcher {
             }
             Request::Reserve(..)
             | Request::Discard(_)
+            | Request::TurnsWait(_)
             | Request::Cancel(_)
             | Request::Release(_)
             | Request::ReleaseLoaded(..)

@@ -123,7 +123,7 @@ impl Cache {
         question: Request,
         call: impl Future<Output = Result<T>>,
     ) -> Result<Option<T>> {
-        let deadline = self.client.deadline().at;
+        let (deadline, _waiting) = (self.client.deadline().at, self.client.count_waiting_turn());
         let is_down = async || {
             // The node must answer this even when it has just given the call up.
             let client = self.client.with_timeout(self.client.timeout());

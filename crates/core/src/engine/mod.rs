@@ -93,6 +93,9 @@ pub struct Welcome {
     pub clock_us: u64,
 }
 
+/// An engine with so many turns waiting may have any number queued behind them, and says so.
+pub const MANY_TURNS: u32 = 64;
+
 /// A request in its envelope.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
@@ -167,6 +170,8 @@ pub enum Request {
     HasProgressed(Duration),
     /// As `Release`, for a view of which the engine has loaded only so many blocks.
     ReleaseLoaded(PinId, u32),
+    /// So many turns are waiting for an open or an append. It comes with each further one, from [`MANY_TURNS`] on.
+    TurnsWait(u32),
 }
 
 impl Request {
@@ -180,6 +185,7 @@ impl Request {
                 | Self::Cancel(_)
                 | Self::Release(_)
                 | Self::ReleaseLoaded(..)
+                | Self::TurnsWait(_)
                 | Self::Verify(..)
                 | Self::Session(_)
                 | Self::Keys(_)
@@ -221,7 +227,7 @@ impl Request {
         matches!(self, Self::Weights(WeightsRequest::OpenUpcoming(_)))
     }
 
-    /// Whether the node answers it. It does not answer a release, `Discard` and `Cancel` either.
+    /// Whether the node answers it. It does not answer a release, `Discard`, `Cancel` and `TurnsWait` either.
     pub fn is_answered(&self) -> bool {
         !matches!(self, Self::Joint(_, JointRequest::Share(..) | JointRequest::End(_)))
     }

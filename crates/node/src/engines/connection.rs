@@ -120,6 +120,7 @@ impl<S: Service> Connection<S> {
             Request::Release(pin) => self.engine.release(pin, u32::MAX),
             Request::ReleaseLoaded(pin, blocks) => self.engine.release(pin, blocks),
             Request::Discard(draft) => self.engine.discard(draft),
+            Request::TurnsWait(turns) => self.engine.gate.turns_wait(turns),
             Request::Cancel(call) => {
                 self.cancellable.borrow().get(&call).into_iter().for_each(AbortHandle::abort)
             }

@@ -92,6 +92,10 @@ impl Gate {
         Some(seat)
     }
 
+    pub(super) fn turns_wait(&self, turns: u32) {
+        self.machine.borrow_mut().turns_wait(self.clock.now(), turns as usize);
+    }
+
     fn wake_waiting(self: &Rc<Self>) {
         while let Some((waker, verdict)) = { self.machine.borrow_mut().poll_verdict() } {
             if waker.is_closed() {

@@ -59,6 +59,8 @@ pub struct Gate<W> {
     next_tick: Time,
     strain: Strain,
     pressure: Pressure,
+    /// How many turns were waiting when the engine last said so.
+    turns: Option<(usize, Time)>,
     under_way: usize,
     /// Those of them that began in this generation, and in the one before.
     seated: [usize; 2],
@@ -87,6 +89,7 @@ impl<W> Default for Gate<W> {
             next_tick: Time::default(),
             strain: Strain::default(),
             pressure: Pressure::default(),
+            turns: None,
             under_way: 0,
             seated: [0; 2],
             generation: (0, Time::default()),
@@ -136,6 +139,11 @@ impl<W> Gate<W> {
         self.pressure.call_ended();
     }
 
+    /// The engine says that so many of its turns are waiting for a call, here or on its way.
+    pub fn turns_wait(&mut self, now: Time, turns: usize) {
+        self.turns = Some((turns, now));
+    }
+
     /// The next call that need wait no longer. Calls of one rank keep their order.
     pub fn poll_verdict(&mut self) -> Option<(W, Verdict)> {
         if let Some(waker) = self.shed.pop_front() {
@@ -157,7 +165,11 @@ impl<W> Gate<W> {
 
     /// Whether there is no need for ticks.
     pub fn is_idle(&self) -> bool {
-        self.under_way < WATCHED && self.window.is_none() && !self.has_queue() && self.cutoff.is_none()
+        self.under_way < WATCHED
+            && self.turns.is_none()
+            && self.window.is_none()
+            && !self.has_queue()
+            && self.cutoff.is_none()
     }
 
     /// It is no longer idle. What the node has seen until now is history.
@@ -184,10 +196,15 @@ impl<W> Gate<W> {
         }
         let delay = self.strain.tick(now, due, trips, self.under_way > 0);
         let calls = self.under_way + self.waiting.len();
-        let has_room = delay < Delay::Slow && self.waiting.is_empty();
-        // Once some conversations are shed anyway, the others must be quick enough to catch up.
-        let is_strained = delay >= if self.cutoff.is_some() { Delay::Queued } else { Delay::Slow };
-        self.pressure.observe(now, calls, has_room);
+        self.turns.take_if(|(_, said)| now.since(*said) >= SEAT_AGE);
+        let turns = self.turns.map_or(0, |(turns, _)| turns);
+        let has_backlog =
+            self.pressure.is_backlog(now, turns) && (delay >= Delay::Queued || !self.waiting.is_empty());
+        let has_room = delay < Delay::Slow && self.waiting.is_empty() && !has_backlog;
+        // Once some conversations are shed or late anyway, the others must be quick enough to catch up.
+        let is_strained =
+            delay >= if self.cutoff.is_some() || has_backlog { Delay::Queued } else { Delay::Slow };
+        self.pressure.observe(now, calls, has_room, has_backlog);
         let (is_wanted, seated) = (self.cutoff.is_some() || self.pressure.is_growing(now), self.seated());
         self.window = match self.window {
             size if is_wanted && is_strained => {

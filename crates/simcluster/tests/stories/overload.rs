@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use futures::future::join_all;
 use tensorkeel_core::{Error, Key, KeyId, Namespace};
 use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story, story_with_seeds};
@@ -218,4 +219,33 @@ fn conversations_that_far_outrun_the_links_are_shed_and_never_refused_as_full() 
         assert!(shed_calls > 0);
         Ok(())
     });
+}
+
+/// How many turns are shed, of those that so many agents take one after another for `seconds`.
+async fn shed_turns(agents: u64, seconds: u32) -> Result<u32> {
+    let (sim, began) = (starved_cluster().await, Instant::now());
+    let agent = async |number: u64| {
+        let mut shed = 0;
+        loop {
+            let turn = async {
+                let turn = sim.cache(0).turn(&format!("agent-{number}")).await?;
+                turn.append(0, vec![block(number, 64)]).await
+            };
+            match turn.await {
+                Err(error) if error.is_shed() => shed += sleep(100 * MS).map(|()| 1).await,
+                outcome => drop(outcome?),
+            }
+            if began.elapsed() >= 1000 * MS * seconds {
+                return anyhow::Ok(shed);
+            }
+        }
+    };
+    join_all((0..agents).map(agent)).await.into_iter().sum()
+}
+
+#[test]
+fn turns_are_shed_although_all_sessions_are_waiting_at_once_but_not_in_a_burst_or_if_few() {
+    story(async || shed_turns(200, 6).await.map(|shed| assert!(shed > 0)));
+    story(async || shed_turns(200, 0).await.map(|shed| assert_eq!(shed, 0)));
+    story(async || shed_turns(40, 6).await.map(|shed| assert_eq!(shed, 0)));
 }
