@@ -35,3 +35,5 @@ Nothing is written to etcd but the shards' records. A new coordinator knows no p
 
 `stories/slow_owners.rs` has 18 hosts in six racks, with six seats. One whole rack and four other hosts send everything 7 ms late, which is too little for a mark.
 Before, the seat stayed for all 20 s. Now it has left within 10 s, for a sound host, and no sound host's turn takes 7 ms from then on. No seat moves for one slow path, one stall of 200 ms, or when all hosts are starved.
+
+At full size, in [one run on other machines](a-second-fleet.md), no owner made over 10 ms of the tail, where one had made 61. The tail itself rose to 989 ms, of which 80% was turns on one starved machine's own hosts.
