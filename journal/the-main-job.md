@@ -6,8 +6,8 @@
 `agents` scales the cores with the bytes and keeps the defaults. At 98f251a8 an independent tester (a model) measured 46 s for it, and half of its turns failed.
 Nothing said whom a slow turn had waited for.
 
-**The goal for `agents` is 1.5 s with nothing failed or missed. It is missed by far: 10 to 34 s with sessions, and 25 to 39 s by keys.**
-[The runs at a37786c4](#at-a37786c4) come last, and overturn what the earlier ones suggested about standby copies.
+**The goal for `agents` is 1.5 s with nothing failed or missed. The runs here missed it by far: 10 to 34 s with sessions, and 25 to 39 s by keys.**
+[Long sessions on two cores](two-cores.md) has the causes, and the later runs.
 
 ## The runs
 

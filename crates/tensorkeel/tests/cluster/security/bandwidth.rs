@@ -19,6 +19,7 @@ fn stand_in() -> String {
     let head = "static char device[1024], object[4096];
                 static void *devices[] = {device, 0};
                 void *ibv_get_device_list(int *count) { *count = 1; return devices; }
+                long ibv_query_device(void *it, long *attributes) { attributes[10] = 1L << 40; return 0; }
                 long _ibv_query_gid_table() { return 0; }\n";
     [head.to_owned()].into_iter().chain(objects).chain(zeros).collect()
 }
