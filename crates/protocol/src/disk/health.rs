@@ -33,6 +33,8 @@ const STRAGGLER_FACTOR: u32 = 8;
 pub struct Health {
     grace: Duration,
     nodes: BTreeMap<NodeKey, Seen>,
+    /// How many reports it has had.
+    reports: u64,
 }
 
 /// What can be expected of a node.
@@ -107,13 +109,16 @@ struct Seen {
     /// Its last report came with a ping of its own, so the next is expected in the same way.
     is_asking: bool,
     has_reported: bool,
+    /// The numbers of its last report, and of the one with which its writes became slow.
+    last_report: u64,
+    slow_since: u64,
     useless_since: Option<Time>,
 }
 
 impl Health {
     /// `grace` is for how long a node may be stopped before it is replaced.
     pub fn new(grace: Duration) -> Self {
-        Self { grace, nodes: BTreeMap::new() }
+        Self { grace, nodes: BTreeMap::new(), reports: 0 }
     }
 
     /// That of `member`, which is pinged from now on.
@@ -126,6 +131,8 @@ impl Health {
             rests: 0,
             is_asking: false,
             has_reported: false,
+            last_report: 0,
+            slow_since: 0,
             useless_since,
         };
         let seen = self.nodes.entry(member.id.key).or_insert_with(|| new(None, 0));
@@ -193,6 +200,11 @@ impl Health {
         let capacity_bytes =
             Some(report.capacity_bytes).filter(|it| *it > 0).unwrap_or(seen.report.capacity_bytes);
         let has_slowed = report.write_time >= STRAGGLER_TIME.max(seen.report.write_time.saturating_mul(2));
+        self.reports += 1;
+        seen.last_report = self.reports;
+        if seen.report.write_time < STRAGGLER_TIME {
+            seen.slow_since = self.reports;
+        }
         (seen.report, seen.unanswered, seen.is_asking) = (Report { capacity_bytes, ..report }, 0, false);
         seen.has_reported = true;
         let is_working = matches!(seen.report.condition, Condition::Working(_));
@@ -256,11 +268,14 @@ impl Health {
     }
 
     /// The one holder whose drives would hold up the writes of all the others, if chunks have parity without it.
+    ///
+    /// The others must have reported since it became slow, since they may have slowed at the same time.
     pub fn straggler(&self, group: &DriveGroup) -> Option<NodeId> {
         let holders = || group.holders.iter().filter_map(|key| self.nodes.get(key));
         let slowest = holders().max_by_key(|it| it.report.write_time)?;
         let is_quick = |it: &&Seen| {
             it.report.write_time.saturating_mul(STRAGGLER_FACTOR) <= slowest.report.write_time
+                && it.last_report > slowest.slow_since
                 && !self.is_unable(it.id)
         };
         let is_slow = slowest.report.write_time >= STRAGGLER_TIME && group.holders.len() > 2;

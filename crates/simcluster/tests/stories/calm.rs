@@ -39,7 +39,7 @@ fn is_restless(seed: u64) -> bool {
     !run.has_passed
 }
 
-/// Comparing would show in every seed. The next test shows what is wrong in one of ten.
+/// Comparing would show in every seed. The next test shows what is wrong in one of fifty.
 #[test]
 fn holders_that_are_written_to_do_not_compare_what_they_had_before() {
     assert!((0..11).filter(|seed| is_restless(*seed)).count() <= 2);

@@ -74,6 +74,8 @@ struct State {
     slowest: (Time, Duration),
     /// How long each of the last writes took.
     last_writes: [Duration; 4],
+    /// What most of those took, and when the last was.
+    latest: (Time, Duration),
     /// The size of the last. Drives count as full if they would be after another such.
     last_write_bytes: u64,
     last_repair: Time,
@@ -293,7 +295,9 @@ impl Holder {
 
 impl State {
     fn write_time(&self, now: Time) -> Duration {
-        if now.since(self.slowest.0) < SLOW_FOR { self.slowest.1 } else { Duration::ZERO }
+        // Without the latest, a drive that stays slow would seem quick from the end of its worst until its next write.
+        let recent = [self.slowest, self.latest].into_iter().filter(|(at, _)| now.since(*at) < SLOW_FOR);
+        recent.map(|(_, time)| time).max().unwrap_or_default()
     }
 
     /// A slow drive has quick writes too, and a sound one a few slow ones.
@@ -302,6 +306,7 @@ impl State {
         self.last_writes[0] = took;
         let mut sorted = self.last_writes;
         sorted.sort_unstable();
+        self.latest = (now, sorted[1]);
         if sorted[1] >= self.write_time(now) {
             self.slowest = (now, sorted[1]);
         }
