@@ -137,9 +137,9 @@ def test_other_weights_and_other_dtypes_get_nothing(cluster):
 def test_objects_of_two_prompts_in_one_store_each_follow_their_own(cluster, monkeypatch):
     puts, put = [], tk.Cache.put
 
-    def recorded(cache, keys, buffers, timeout, after=None):
+    def recorded(cache, keys, buffers, after=None, **options):
         puts.append(Call(list(keys), after))
-        return put(cache, keys, buffers, after=after, timeout=timeout)
+        return put(cache, keys, buffers, after=after, **options)
 
     monkeypatch.setattr(tk.Cache, "put", recorded)
     keys = keys_of(TINY, 6)
