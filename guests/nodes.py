@@ -1,12 +1,14 @@
 """Real nodes in the guests, and what the tests ask of them."""
 
 import itertools
+import re
 from dataclasses import dataclass
 from typing import Any
 
 from guest import UNPRIVILEGED, Guest, eventually
 
 BLOCK_BYTES = 1 << 20
+PROBE_BYTES = 16 << 10
 ETCD = "192.0.2.3:2379"
 _PORTS = itertools.count(7420)
 
@@ -26,6 +28,11 @@ class Node:
     def rdma(self) -> Any:
         """That part of its status."""
         return self.cli("status")["rdma"]
+
+    def probe_bytes(self) -> int:
+        """The most that it has sent to examine hosts or be examined. Emulated ones are often slow enough for that."""
+        metrics = self.guest.run(f"wget -qO- http://127.0.0.1:{int(self.name[-4:]) + 1000}/metrics")
+        return sum(map(int, re.findall(r'kind="Health::\w+"} (\d+)', metrics))) * PROBE_BYTES
 
     def log(self) -> str:
         """All that it has printed."""

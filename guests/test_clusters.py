@@ -13,12 +13,14 @@ FALLBACK = "fall back from RDMA to TCP"
 
 
 @contextmanager
-def by_verbs(sender: Guest, receiver: Guest, payload_bytes: int) -> Iterator[None]:
-    """The receiver's cards must get that much, and the sender's sockets must carry next to nothing."""
+def by_verbs(sender: Guest, receiver: Guest, payload_bytes: int, *probers: Node) -> Iterator[None]:
+    """The receiver's cards must get that much, and the sender's sockets next to nothing but those probes."""
+    probes = sum(node.probe_bytes() for node in probers)
     cards, tcp = sum(receiver.received_by_cards()), sender.sent_by_tcp()
     yield
     assert sum(receiver.received_by_cards()) - cards >= payload_bytes
-    assert sender.sent_by_tcp() - tcp < payload_bytes / 10
+    tcp = sender.sent_by_tcp() - tcp
+    assert tcp - (sum(node.probe_bytes() for node in probers) - probes) < payload_bytes / 10
 
 
 def publish(nodes: list[Node]) -> list[Node]:
@@ -124,14 +126,15 @@ def test_fragments_go_to_and_come_from_other_hosts_drives(guests: list[Guest], c
     a, b, reader, other = cluster.start(
         [first, first, second, second], "--cache-disk 48MiB --cache-dirs /drive/{name}"
     )
-    with by_verbs(first, second, 8 * BLOCK_BYTES):
+    with by_verbs(first, second, 8 * BLOCK_BYTES, a, b):
         for blocks in range(1, 17):
             a.turn("agent", 1)
             eventually(f"{blocks} are written", lambda: a.cli("status")["disk"]["queued_bytes"] == 0)
+    assert a.rdma()["fallbacks"] == 0
     first.run(f"kill -9 {a.pid}")
     before = reader.rdma()["received_bytes"]
 
-    with by_verbs(first, second, 4 * BLOCK_BYTES):
+    with by_verbs(first, second, 4 * BLOCK_BYTES, b):
         reader.gets("agent", 16)
 
     assert reader.cli("status")["disk"]["restored_bytes"] >= 16 * BLOCK_BYTES

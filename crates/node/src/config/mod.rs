@@ -108,9 +108,10 @@ impl Config {
     ///
     /// A transfer waits for its source for half of its time, and shares the processors with a thread of each rank.
     /// So a node that can use no more of them than its budget allows runs more. `journal/two-cores.md` has the figures.
+    /// With RDMA it does not, since bytes then move without a processor, and each lane takes a queue pair.
     pub(crate) fn fetch_lanes(&self) -> usize {
         let has_all = std::thread::available_parallelism().is_ok_and(|all| all.get() <= self.processors);
-        self.processors + if has_all { 10 } else { 0 }
+        self.processors + if has_all && self.rdma.is_none() { 10 } else { 0 }
     }
 }
 
