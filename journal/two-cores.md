@@ -64,9 +64,60 @@ The standbys' gain is mixed up with a change of machines. They had been a sixth 
 
 | rule | instead of |
 |---|---|
-| Ten more lanes than processors, if the node could use no more processors anyway | Any budget that is smaller stays a bound on lanes |
+| Ten more lanes than processors, if the node could use no more processors anyway | More lanes everywhere. A smaller budget stays a bound, and with RDMA each lane would take a queue pair |
 | Threads run anywhere | [A pool with a thread pinned to each processor](pinned-worker-pool.patch). For 1 GB on five cores it took 67 and 95 ms, against 75 and 75 |
 | What a long fetch has received goes before any other only copy, for 4 s | A class for leaving sessions, which cannot tell what has been sent. It costs no message |
 | A standby halves its rate whenever its timer is over 4 ms late | Threads of low priority, which would hold pins while they starve, and cannot be raised again without a privilege |
 
 The replayer's auditors share a long answer, since it stays pinned until they have ended. That made no difference to the score.
+
+## Where the time goes
+
+These are at 8b262475, one run each on 32 quiet cores, with defaults and a release build of 16 units. No turn failed, and no block was wrong.
+The limit is `floor_ms`, the slowest 1% by the wire time of blocks that their hosts never held.
+
+| | `tail_ms`, seeds 1 to 3 | limit | `p50_ms` | missed blocks | the nodes' ms a turn |
+|---|---|---|---|---|---|
+| sessions | **2,204; 2,495; 2,635** | 424; 409; 415 | 116; 122; 111 | 0 | 121; 109; 112 |
+| by keys | **5,167; 4,967; 4,578** | 323; 326; 296 | 246; 149; 250 | 3,770; 8,050; 8,050 | 157; 124; 145 |
+| sessions with `--secure`, seed 1 | 20,140 | 424 | 1,259 | 940 | 337 |
+
+| seed 2, ms | | wait | queue | open | resolve | check | append | recompute |
+|---|---|---|---|---|---|---|---|---|
+| sessions | median | 122 | 3 | 9 | 17 | 55 | 39 | 0 |
+| | slowest 1% | 2,495 | 1,404 | 9 | 598 | 471 | 13 | 0 |
+| | a host's own: half | 2,415 | 1,239 | 13 | 535 | 198 | 9 | 0 |
+| | 90% and last | 3,094 | 1,957 | 24 | 1,328 | 1,967 | 38 | 0 |
+| by keys | median | 149 | 2 | 0 | 23 | 95 | 29 | 0 |
+| | slowest 1% | 4,967 | 7 | 0 | 2,714 | 725 | 797 | 725 |
+| | a host's own: half | 2,557 | 0 | 0 | 1,185 | 495 | 118 | 0 |
+| | 90% and last | 8,860 | 20 | 0 | 5,311 | 1,261 | 1,141 | 1,478 |
+
+| hosts up to the 90% | processors busy | node's cores: control; payload | control waits for a core | sending | the slowest 1% waited in the node, ms |
+|---|---|---|---|---|---|
+| sessions | 51% | 0.05; 0.38 | 21% | 6% | sources 570, admission 101 |
+| by keys | 53% | 0.07; 0.41 | 26% | 6% | sources 2,500, admission 315, memory 236, owners 92 |
+| `--secure` | 79% | 0.07; 1.03 | 43% | 6% | admission 1,032, sources 473 |
+
+**The last are last** because a session of 5 to 8 GB changes host while one of its two hosts is busy with another. Its fetch takes 1.5 to 2.5 s, and its next turns queue and then each check it all.
+By keys those turns run at once, on the same two cores, and miss what their predecessors have not yet put. Two of those three runs had four takeovers.
+
+## What stands in the way
+
+- **A byte costs more here than alone.** Both ends take about 0.47 s/GB, and 0.35 on `agents-small`. At such costs the model gives 2.0 to 2.5 s, which is what we measure. Twice the floor needs 0.29, and checks at 0.045.
+  We guessed at the machine's memory, but sixteen cores read 270 GB/s and the run needs about 70. Two neighbouring cores read only 41 GB/s where one reads 32, so a host's two may share much. That is not shown.
+- **Order.** Serving the oldest turn first, checks included, would gain up to 30% by the model.
+- **TLS** more than doubles the cost of a byte, and fills the hosts.
+- **Eviction walks past pinned chunks** at every reservation. That was a sixth of the control thread's time by keys, and is the lead for [two overrun hosts](a-second-fleet.md).
+
+## Other workloads
+
+79ff7620 and 3e0f55d3 ran alternately three times, by keys, with seed 11.
+
+| | before | after |
+|---|---|---|
+| `workday`: `tail_ms` | 421, 1,157, 398 | 409, 406, 394 |
+| `harbor --hosts 50` with disks: `tail_ms`; messages; the nodes' µs a turn | 8.3, 9.0, 8.1; 18; 1,830 to 2,020 | 7.5, 8.0, 7.1; 18; 1,700 to 1,900 |
+| `hot`: `tail_ms`; failed turns | 83,000 to 88,000; 157,000 to 179,000 | 79,000 to 84,000; 131,000 to 157,000 |
+
+**`hot` collapses in both,** and with sessions too, at 8b262475: 43 s, with 35% failed. Half of that tail is the check of hits, which the replayer left out when `hot` took 2 ms. It is not traced.
