@@ -30,7 +30,7 @@ class Node:
         return self.cli("status")["rdma"]
 
     def probe_bytes(self) -> int:
-        """The most that it has sent to examine hosts or be examined. Emulated ones are often slow enough for that."""
+        """The most that it has sent to examine hosts or be examined, as emulated ones often are."""
         metrics = self.guest.run(f"wget -qO- http://127.0.0.1:{int(self.name[-4:]) + 1000}/metrics")
         return sum(map(int, re.findall(r'kind="Health::\w+"} (\d+)', metrics))) * PROBE_BYTES
 
