@@ -113,7 +113,7 @@ test-install: etcd
 	PYTHON="$(PYTHON)" tools/test-install
 
 # Real verbs, over Soft-RoCE in three emulated guests, in about five minutes. For some: make test-rdma RDMA="-k link"
-test-rdma: test-programs .venv/dev-installed
+test-rdma: build test-programs .venv/dev-installed
 	@guests/install
 	.venv/bin/pytest --timeout=0 guests $(RDMA)
 

@@ -18,8 +18,8 @@ T = TypeVar("T")
 # Only a bug takes this long, even on a busy machine.
 TIMEOUT = 300
 BOOT_TIMEOUT = 90
-# A check runs a whole cluster with its etcd in one guest, which saturates two emulated processors.
-PROCESSORS = min(max(len(os.sched_getaffinity(0)) // 4, 2), 8)
+# A check runs a whole cluster with its etcd in one guest, while the other guests are idle.
+PROCESSORS = min(len(os.sched_getaffinity(0)), 8)
 END = "--- exit status "
 PR_SET_PDEATHSIG = 1
 # A packet of Soft-RoCE then carries 4 KiB.

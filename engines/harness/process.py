@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -28,6 +29,9 @@ OFFLINE_ON_CPU = {
     "VLLM_HOST_IP": "127.0.0.1",
     "VLLM_NO_USAGE_STATS": "1",
 }
+
+# Put before an engine's module. `engines/test` says when engines fork.
+ENGINE = [sys.executable, "-m", *(["harness.forking"] if os.environ.get("ENGINES_FORK") else [])]
 
 # Runs a command, and kills its whole process group when it ends or our end of the pipe closes.
 _TETHER = 'exec 3<&0; (cat <&3; kill -KILL 0) >/dev/null & "$@" </dev/null; kill -KILL 0'

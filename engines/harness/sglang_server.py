@@ -2,11 +2,10 @@
 
 import json
 import re
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness.process import TIMEOUT_S, Server, free_port
+from harness.process import ENGINE, TIMEOUT_S, Server, free_port
 
 PAGE_TOKENS = 32
 
@@ -36,7 +35,7 @@ class Sglang(Server):
         }
         port = free_port()
         command = [
-            *(sys.executable, "-m", "harness.sglang_on_cpu", "--model-path", model),
+            *(*ENGINE, "harness.sglang_on_cpu", "--model-path", model),
             *("--host", "127.0.0.1", "--port", port, "--nccl-port", free_port(), "--skip-server-warmup"),
             *("--device", "cpu", "--attention-backend", "torch_native", "--disable-overlap-schedule"),
             *("--dtype", "float32", "--page-size", PAGE_TOKENS, "--max-total-tokens", 4096),

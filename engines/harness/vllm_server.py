@@ -2,7 +2,6 @@
 
 import json
 import re
-import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -11,7 +10,7 @@ from typing import NamedTuple
 
 import tensorkeel as tk
 
-from harness.process import Server, free_port, until
+from harness.process import ENGINE, Server, free_port, until
 
 BLOCK_TOKENS = 32
 MAMBA_FLAGS = ["--enable-prefix-caching", "--max-num-batched-tokens", 32, "--max-num-seqs", 4]
@@ -50,7 +49,7 @@ class Vllm(Server):
     ) -> None:
         port = free_port()
         command = [
-            *(sys.executable, "-m", module),
+            *(*ENGINE, module),
             *("--model", model, "--served-model-name", "model", "--host", "127.0.0.1", "--port", port),
             *("--dtype", json.loads((model / "config.json").read_text())["dtype"], "--enforce-eager"),
             *("--block-size", BLOCK_TOKENS, "--max-model-len", max_tokens),

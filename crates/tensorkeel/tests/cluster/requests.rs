@@ -118,11 +118,12 @@ async fn each_cause_of_a_miss_is_told_apart() -> Result<()> {
     let is_listed = async || Ok(cluster.caches[1].prefix_len(keys(40..44)).await? == 4);
     eventually("the put can be found", is_listed).await?;
     cluster.restart(0, Disk::Same).await?;
+    // At once, since a chain that has lost all its blocks is soon freed.
+    traced("gone").resolve(keys(40..44)).await?;
     take_turn(&traced("lost"), "lost", &keys(30..34)).await?;
     told("lost", &["missed 4 blocks: the first was stored", "host-0 (since restarted) lost its memory"])
         .await?;
     assert!(!explain(&cluster, 3, &["request", "lost"]).await?.contains("diverged"));
-    traced("gone").resolve(keys(40..44)).await?;
     told("gone", &["missed 4 blocks: the first was stored"]).await
 }
 
