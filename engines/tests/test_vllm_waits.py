@@ -5,7 +5,7 @@ from unittest.mock import MagicMock
 
 import pytest
 from tensorkeel.engines.vllm import connector, scheduler
-from tensorkeel.engines.vllm.messages import Checked, Found, Load, Reports
+from tensorkeel.engines.vllm.messages import Checked, Found, Load, Orders, Reports
 from tensorkeel.engines.vllm.worker import Peers, Worker
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -145,6 +145,19 @@ def test_replicas_tell_their_versions_also_when_each_checks_all(monkeypatch):
         return worker.reports().checked
 
     assert told([b"1", b"2"]) == told([b"1"], [b"2"]) != told([b"1", b"3"])
+
+
+def test_no_memory_is_registered_before_the_first_request():
+    layer, pages = MagicMock(), MagicMock()
+    worker = Worker(layer, "", connector.Groups(32), pages, True, bool, Peers())
+    worker._finder = MagicMock()
+    (arena,) = pages.follow.call_args.args
+    assert arena() is None
+
+    worker.start(Orders(finds=[MagicMock(lora=None)]))
+    worker.close()
+
+    assert arena() is layer.arena
 
 
 def test_ranks_that_each_have_a_scheduler_are_refused():

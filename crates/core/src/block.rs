@@ -115,7 +115,8 @@ impl Version {
         Self::bind(namespace, key, bytes.len(), Digest::of(bytes))
     }
 
-    pub(crate) fn bind(namespace: Digest, key: &[u8], len: usize, contents: Digest) -> Self {
+    /// The same, for somebody who has only the digest of the bytes.
+    pub fn bind(namespace: Digest, key: &[u8], len: usize, contents: Digest) -> Self {
         let mut text = SmallVec::<[u8; 128]>::new();
         for part in [&namespace.0[..], &contents.0, &(len as u64).to_le_bytes(), key] {
             text.extend_from_slice(part);

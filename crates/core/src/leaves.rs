@@ -44,6 +44,12 @@ impl Leaves {
         self.checksum == checksum(&self.digests, namespace, key, len, version)
     }
 
+    /// The digests of the equal pieces that make up exactly `part` of a block of `len` bytes, if any do.
+    pub fn of_part(&self, len: usize, part: Range<usize>) -> Option<&[[u8; 16]]> {
+        let leaf = |at| (0..=COUNT).find(|&leaf| start(len, leaf) == at && len.is_multiple_of(COUNT));
+        self.digests.get(leaf(part.start)?..leaf(part.end)?)
+    }
+
     /// Whether `part` of their `block` is intact. It reads only the leaves that overlap that.
     pub fn confirm(&self, block: &[u8], part: Range<usize>) -> bool {
         let leaves = (0..COUNT).map(|leaf| start(block.len(), leaf)..start(block.len(), leaf + 1));

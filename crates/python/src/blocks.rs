@@ -147,15 +147,7 @@ impl Block {
 #[pyo3(signature = (blocks, share = (Count(0), Count(1))), text_signature = "(blocks, share=(0, 1))")]
 pub(crate) fn checked(blocks: &Bound<'_, PyAny>, share: (Count, Count)) -> PyResult<Vec<Block>> {
     let share = Share::new(share.0.0, share.1.0).or_raise()?;
-    let mut runs = Vec::<(Blocks, Range<u32>)>::new();
-    for block in blocks.try_iter()? {
-        let block = block?.cast_into::<Block>()?;
-        let (view, position) = (block.get().blocks.get()?, block.get().position);
-        match runs.last_mut() {
-            Some((last, run)) if last.is_same(view) && run.end == position => run.end += 1,
-            _ => runs.push((view.clone(), position..position + 1)),
-        }
-    }
+    let runs = runs_of(blocks)?;
     Ok(blocks.py().detach(|| {
         let mut found = Vec::new();
         for (view, run) in runs {
@@ -169,6 +161,20 @@ pub(crate) fn checked(blocks: &Bound<'_, PyAny>, share: (Count, Count)) -> PyRes
         }
         found
     }))
+}
+
+/// The views that these blocks are of, each with consecutive positions.
+pub(crate) fn runs_of(blocks: &Bound<'_, PyAny>) -> PyResult<Vec<(Blocks, Range<u32>)>> {
+    let mut runs = Vec::<(Blocks, Range<u32>)>::new();
+    for block in blocks.try_iter()? {
+        let block = block?.cast_into::<Block>()?;
+        let (view, position) = (block.get().blocks.get()?, block.get().position);
+        match runs.last_mut() {
+            Some((last, run)) if last.is_same(view) && run.end == position => run.end += 1,
+            _ => runs.push((view.clone(), position..position + 1)),
+        }
+    }
+    Ok(runs)
 }
 
 /// A number that tells apart the memory in which these blocks lie. Those of batches add up, modulo ``2**64``.

@@ -6,6 +6,7 @@
 
 mod arena;
 mod arguments;
+mod batch;
 mod blocks;
 mod call;
 mod client;
@@ -30,6 +31,7 @@ use pyo3::prelude::*;
 fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     process::watch_for_forks();
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<batch::Batch>()?;
     module.add_function(wrap_pyfunction!(blocks::checked, module)?)?;
     module.add_function(wrap_pyfunction!(blocks::places, module)?)?;
     module.add_function(wrap_pyfunction!(client::connect, module)?)?;

@@ -1,24 +1,29 @@
 """Copies between blocks of the layer and an engine's paged cache, on the CPU or on a CUDA GPU.
 
-On a GPU each copy is a launch, so blocks do not go to their pages one by one. Neighbours in the node's memory
-go to a staging buffer on the device in one copy, and one scatter takes the buffer to the pages while the next
-is filled. What is not registered with the driver goes through a ring of pinned buffers first.
+On a GPU each copy is a launch, so blocks do not go to their pages one by one. One call fills a staging
+buffer on the device, and one scatter takes that to the pages while the next is filled. What is not registered
+with the driver goes through a ring of pinned buffers first.
 """
 
 import ctypes
+import logging
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
-from itertools import groupby
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import torch
 
 import tensorkeel as tk
-from tensorkeel.engines import staging
-from tensorkeel.engines.dma import Range, Registrar, parts
+from tensorkeel import _native
+from tensorkeel.engines import dma, staging
+
+if TYPE_CHECKING:
+    from tensorkeel.engines.kernels import Scatter
 
 STAGING_BYTES = 32 << 20
+
+logger = logging.getLogger("tensorkeel")
 
 
 class Pages:
@@ -29,13 +34,22 @@ class Pages:
 
     If a group's blocks have several pages, its ``slots`` say which of those each view takes. Calls then name
     the pages of one block after those of the other.
+
+    With ``check_on_device`` the scatter also hashes, in the groups whose layout allows that.
     """
 
     def __init__(
-        self, groups: Sequence[Sequence[torch.Tensor]], slots: Mapping[int, Sequence[int]] = {}
+        self,
+        groups: Sequence[Sequence[torch.Tensor]],
+        slots: Mapping[int, Sequence[int]] = {},
+        *,
+        # It takes the hashing of loads off the processors, and covers the last copy too. Off because it has
+        # never run on a GPU (journal/into-the-gpu.md). Turn it on where `engines/dma_copy.py` shows a gain.
+        check_on_device: bool = False,
     ) -> None:
         self.block_bytes: list[int] = block_bytes(groups)
-        self.registrar: Registrar | None = None
+        self.registrar: dma.Registrar | None = None
+        self.copier = dma.BatchCopier()
         self._groups = list(map(_in_words, groups))
         self._slots = [slots.get(group, [0] * len(views)) for group, views in enumerate(groups)]
         self._widths = [max(own, default=0) + 1 for own in self._slots]
@@ -47,6 +61,10 @@ class Pages:
         # A save waits for the node, which takes a buffer far more slowly than the bus gives it.
         self._outward = staging.Lane(self._device, 1, self._staging_bytes)
         self._ring = staging.Ring(self._device, self._staging_bytes) if self._on_gpu else None
+        self._scatters = [
+            _scatter_for(views) if check_on_device and width == 1 else None
+            for views, width in zip(groups, self._widths, strict=True)
+        ]
 
     def mark(self) -> Any:
         """The work that this thread has queued on the device so far, for a copy to wait for."""
@@ -63,23 +81,25 @@ class Pages:
         """Overwrites ``pages``, and returns when the bytes are there. Raises `tk.Miss` if a block is damaged.
 
         Each batch is checked while the one before it crosses the bus. ``share`` is as for `tk.checked`.
+        A check on the device ends only after the pages have been written.
         """
         if len(blocks) * self._widths[group] != len(pages):
             raise ValueError(f"{len(blocks)} blocks cannot fill {len(pages)} pages")
-        lane, registrar = self._inward, self.registrar
-        with registrar.held() if registrar else nullcontext(), lane.taken(pages, after) as indices:
-            for batch, buffer, rows in self._batches(group, len(blocks), lane):
-                if len(sound := tk.checked(blocks[batch], share)) < len(rows):
-                    raise tk.Miss("a block does not match its checksum")
-                sources = _stretches(sound, rows)
+        lane, scatter, hashed = self._inward, self._scatters[group], []
+        with self.registrar.held() if self.registrar else nullcontext(), lane.taken(pages, after) as indices:
+            for positions, buffer, rows in self._batches(group, len(blocks), lane):
+                batch = _native.Batch(blocks[positions], rows.shape[1])
+                hasher = scatter if scatter and scatter.can_hash(batch.pieces) else None
                 with lane.using(buffer, lane.bus):
-                    if self._ring is None or (registrar and all(map(registrar.covers, sources))):
-                        _copy(sources, rows.view(-1))
-                    else:
-                        self._ring.copy(sources, rows.view(-1))
+                    self._stage(batch, rows, None if hasher else share)
                 with lane.using(buffer, lane.kernels):
-                    for view, at, part in self._columns(group, indices, batch, rows):
-                        view.index_copy_(0, at, part)
+                    if hasher:
+                        hashed.append((batch, hasher.queue(rows, indices[positions], batch.pieces)))
+                    else:
+                        for view, at, part in self._columns(group, indices, positions, rows):
+                            view.index_copy_(0, at, part)
+            for batch, digests in hashed:
+                batch.confirm(digests.cpu().numpy().tobytes())
 
     def read(self, group: int, pages: Sequence[int], after: Any) -> list[Any]:
         """A buffer with each block of these pages."""
@@ -112,7 +132,7 @@ class Pages:
     def follow(self, arena: Callable[[], tk.Arena | None]) -> None:
         """From now on keeps registered for DMA whatever ``arena`` gives, if there is a GPU. Call it once."""
         if self._on_gpu:
-            self.registrar = Registrar(arena, self._device.index or 0)
+            self.registrar = dma.Registrar(arena, self._device.index or 0)
 
     def close(self) -> None:
         """Undoes the registration, and ends the threads. Nothing may be loaded afterwards."""
@@ -123,6 +143,17 @@ class Pages:
     @property
     def _on_gpu(self) -> bool:
         return bool(self._device.type == "cuda")
+
+    def _stage(self, batch: _native.Batch, rows: torch.Tensor, share: tuple[int, int] | None) -> None:
+        """Queues the copy to ``rows`` on the bus. Without a ``share`` nothing is checked."""
+        stretches = batch.stretches(dma.PART_BYTES)
+        if self._ring and not (self.registrar and self.registrar.covers(*stretches)):
+            self._ring.copy(batch, rows, share)
+            return
+        if share:
+            batch.check(share)
+        if not (self._on_gpu and self.copier.copy(*stretches, rows.data_ptr(), self._inward.bus.cuda_stream)):
+            _copy(*stretches, rows)
 
     def _batches(
         self, group: int, count: int, lane: staging.Lane
@@ -159,30 +190,25 @@ def copy_blocks(blocks: Sequence[tk.Block], rows: torch.Tensor) -> int:
     step = max(1, STAGING_BYTES // rows.shape[1])
     for at in range(0, len(blocks), step):
         sound = tk.checked(batch := blocks[at : at + step])
-        target = rows[at : at + len(sound)]
-        _copy(_stretches(sound, target), target.view(-1))
+        _copy(*_native.Batch(sound, rows.shape[1]).stretches(dma.PART_BYTES), rows[at : at + len(sound)])
         if len(sound) < len(batch):
             return at + len(sound)
     return len(blocks)
 
 
-def _stretches(blocks: Sequence[tk.Block], rows: torch.Tensor) -> list[Range]:
-    """Where the blocks for ``rows`` lie, in as few ranges as can each be one copy."""
-    count, size = rows.shape
-    sources = list(map(torch.from_dlpack, blocks))
-    if [source.nbytes for source in sources] != [size] * count:
-        raise ValueError(f"these are not {count} blocks of {size} bytes")
-    found = []
-    # Within a stretch, each block gives the same address for row 0.
-    for origin, stretch in groupby(range(count), lambda row: sources[row].data_ptr() - row * size):
-        first, *rest = stretch
-        found += parts(Range(origin + first * size, size * (1 + len(rest))))
-    return found
+def _scatter_for(views: Sequence[torch.Tensor]) -> "Scatter | None":
+    from tensorkeel.engines.kernels import Scatter
+
+    try:
+        return Scatter(views) if views else None
+    except ValueError as error:
+        logger.warning("tensorkeel: the processors check some blocks in place of the device: %s", error)
+        return None
 
 
-def _copy(sources: Sequence[Range], target: torch.Tensor) -> None:
-    at = 0
-    for address, size in sources:
+def _copy(addresses: Sequence[int], sizes: Sequence[int], rows: torch.Tensor) -> None:
+    at, target = 0, rows.view(-1)
+    for address, size in zip(addresses, sizes, strict=True):
         source = torch.frombuffer((ctypes.c_ubyte * size).from_address(address), dtype=torch.uint8)
         target[at : at + size].copy_(source, non_blocking=True)
         at += size

@@ -3,17 +3,16 @@
 PyTorch's streams and events do nothing on the CPU, so the same steps serve there.
 """
 
-import ctypes
 import threading
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from itertools import cycle
 from typing import Any, NamedTuple
 
 import torch
 
-from tensorkeel.engines.dma import Range
+from tensorkeel import _native
 
 # One core copies at about a fifth of a bus's rate.
 _COPYING_THREADS = 6
@@ -91,25 +90,25 @@ class Ring:
         self._buffers = _in_turn(device, [pinned(buffer_bytes, device) for _ in range(2)])
         self._threads = ThreadPoolExecutor(_COPYING_THREADS - 1, "tensorkeel-copy")
 
-    def copy(self, sources: Sequence[Range], target: torch.Tensor) -> None:
-        """Queues a copy of ``sources``, one after another, on the current stream."""
-        buffer, size = next(self._buffers), len(target)
-        assert sum(source.size for source in sources) == size <= len(buffer.data)
-        start, share = buffer.data.data_ptr(), max(_LEAST_SHARE_BYTES, -(-size // _COPYING_THREADS))
+    def copy(self, batch: _native.Batch, rows: torch.Tensor, share: tuple[int, int] | None) -> None:
+        """Queues a copy on the current stream. With a ``share``, each block is checked on its way here."""
+        buffer, (count, size) = next(self._buffers), rows.shape
+        staged = buffer.data[: rows.numel()].view(count, size)
+        step, targets = max(-(-_LEAST_SHARE_BYTES // size), -(-count // _COPYING_THREADS)), staged.numpy()
 
         def fill(first: int) -> None:
-            at = 0
-            for source in sources:
-                low, high = max(at, first), min(at + source.size, first + share)
-                if low < high:
-                    ctypes.memmove(start + low, source.address + low - at, high - low)
-                at += source.size
+            batch.copy(first, targets[first : first + step], share)
 
         buffer.used.synchronize()
-        others = self._threads.map(fill, range(share, size, share))
-        fill(0)
-        list(others)
-        target.copy_(buffer.data[:size], non_blocking=True)
+        others = [self._threads.submit(fill, first) for first in range(step, count, step)]
+        try:
+            fill(0)
+        finally:
+            # None may still be writing when the next load takes the buffer.
+            wait(others)
+        for other in others:
+            other.result()
+        rows.copy_(staged, non_blocking=True)
         buffer.used.record()
 
     def close(self) -> None:

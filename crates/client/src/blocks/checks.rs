@@ -172,7 +172,7 @@ impl Blocks {
     }
 
     /// Waits for no answer, since the node may be frozen.
-    fn report(&self, position: u32) {
+    pub(super) fn report(&self, position: u32) {
         drop(self.0.connection.wire.call(self.doubt(position), u64::MAX));
     }
 
@@ -189,7 +189,7 @@ impl Block<'_> {
     }
 
     /// It reads the other ranks' parts only if no leaves confirm its own.
-    fn is_own_part_intact(&self, namespace: Digest) -> bool {
+    pub(super) fn is_own_part_intact(&self, namespace: Digest) -> bool {
         let (whole, key) = (self.whole(), self.stored_key());
         let leaves = self.0.leaves.filter(|it| it.are_of(namespace, key, whole.len(), self.version()));
         leaves.is_some_and(|it| it.confirm(whole, self.1.0.part.within(whole.len())))

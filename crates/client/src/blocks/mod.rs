@@ -1,6 +1,7 @@
 //! Pinned blocks, read in place from the node's memory.
 
 mod checks;
+mod copies;
 
 use std::fmt;
 use std::ops::Range;

@@ -290,7 +290,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             # It is the same on all ranks, so a later meeting leaves it as it is.
             self._namespace_for = layout.namespaces(config, self._kv_cache_config, views, None, processor)
             namespace = self._namespace_for(self._first_weights)
-        pages = Pages(*self._groups.stored(views))
+        check_on_gpu = transfer.kv_connector_extra_config.get("check_on_gpu") is True
+        pages = Pages(*self._groups.stored(views), check_on_device=check_on_gpu)
         own = members[rank % len(members)]
         alike = [it.name for it in members if (it.host, it.namespace) == (own.host, own.namespace)]
         layer = Layer.from_options(

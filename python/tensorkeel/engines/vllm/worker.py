@@ -88,7 +88,9 @@ class Worker:
         self._loaded: SimpleQueue[tuple[Load, bool]] = SimpleQueue()
         self._saved: SimpleQueue[Saved] = SimpleQueue()
         self._checked: SimpleQueue[Checked] = SimpleQueue()
-        pages.follow(lambda: layer.arena)
+        # vLLM captures its graphs before the first request, and a registration meanwhile might spoil that.
+        self._has_begun = False
+        pages.follow(lambda: layer.arena if self._has_begun else None)
         self.line = Line(self._begin)
 
     def move_to(self, namespace: str) -> None:
@@ -156,7 +158,7 @@ class Worker:
         self._layer.close()
 
     def _begin(self, find: Find, tell: Answer) -> None:
-        finder = self._finder
+        finder, self._has_begun = self._finder, True
         # Nothing of an adapter may be saved before its digest is known.
         stay = _Stay(finder, finder.context(find, self._engine_writes), is_shared=not find.lora)
         self._stays[find.ticket] = stay
