@@ -8,6 +8,8 @@ const EXAMPLES: &[&str] = &[
     "up --hosts 8 --memory 1GiB --http 127.0.0.1:7421",
     "node --config /etc/tensorkeel/node.toml",
     "node --memory 300GB --etcd-endpoints etcd-0:2379,etcd-1:2379,etcd-2:2379 --certs certs/node",
+    "size ./llama-70b --hosts 16 --sessions 800 --context 40k,120k --pause 5s,40s,10min --turn-tokens 900",
+    "size --token-bytes 32KiB --hosts 8 --turns-per-second 30 --context 200k --pause 9s --turn-tokens 2k --cores 8",
     "status --json",
     "explain session agent-7 --namespace smol@2/bf16/tp0",
     "explain request chatcmpl-8d1f",
@@ -71,15 +73,17 @@ mod tests {
     use super::*;
     use crate::Cli;
 
-    const DOCUMENTS: [&str; 10] = [
+    const DOCUMENTS: [&str; 12] = [
         include_str!("../../../docs/checks.md"),
         include_str!("../../../docs/configuration.md"),
+        include_str!("../../../docs/first-cluster.md"),
         include_str!("../../../docs/monitoring.md"),
         include_str!("../../../docs/operations.md"),
         include_str!("../../../docs/rdma.md"),
         include_str!("../../../docs/routers.md"),
         include_str!("../../../docs/runbook.md"),
         include_str!("../../../docs/security.md"),
+        include_str!("../../../docs/sizing.md"),
         include_str!("../../../docs/tracing.md"),
         include_str!("../../../docs/weights.md"),
     ];

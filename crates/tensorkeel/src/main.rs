@@ -49,6 +49,8 @@ enum Command {
     Up(commands::up::Args),
     /// Runs one production node
     Node(Box<commands::node::Args>),
+    /// Says what each host needs for a model and its traffic, and how long the slowest turns will wait
+    Size(Box<commands::size::Args>),
     /// Shows this machine's node, and the cluster as it sees it
     Status(commands::status::Args),
     /// Says why a request was slow or missed, and where a session or a model lives
@@ -112,6 +114,7 @@ fn main() -> ExitCode {
     output.finish(match command {
         Command::Up(args) => block_on(commands::up::run(args, output)),
         Command::Node(args) => commands::node::run(*args),
+        Command::Size(args) => commands::size::run(*args, output),
         Command::Status(args) => block_on(commands::status::run(args, output)),
         Command::Explain(args) => block_on(commands::explain::run(args, output)),
         Command::Bench(args) => commands::bench::run(args, output),

@@ -23,6 +23,7 @@ pub(crate) mod publish;
 pub(crate) mod restart;
 pub(crate) mod rollout;
 pub(crate) mod sessions;
+pub(crate) mod size;
 pub(crate) mod status;
 pub(crate) mod tenants;
 pub(crate) mod up;
