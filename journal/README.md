@@ -30,7 +30,7 @@ Decisions: [the disk tier](disk-tier.md), [large chunks](large-chunks.md), [reco
 
 ## Engines
 
-Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [waiting by progress](waiting-by-progress.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [vLLM's releases and labels](following-vllm.md), [groups of layers](groups-from-the-engine.md), [SGLang's loads and sessions](sglang-by-operation.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
+Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ranks](one-record-for-all-ranks.md), [any number of ranks](one-cache-for-any-ranks.md), [their versions](one-version-for-all-ranks.md), [named requests](ranks-name-their-requests.md), [waiting by progress](waiting-by-progress.md), [long turns](what-a-long-turn-sends.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [vLLM's releases and labels](following-vllm.md), [groups of layers](groups-from-the-engine.md), [SGLang's loads and sessions](sglang-by-operation.md), [lookups](lookups-between-steps.md), [registering the arena](registering-the-arena.md), [into the GPU](into-the-gpu.md), [loading weights](bugs/loader-copies-what-a-rank-skips.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md).
 
 **What its bugs taught.** Right bytes give wrong tokens if their name leaves something out, such as [the device](bugs/other-gpu-shares-the-namespace.md) or [a reload](bugs/reloaded-weights-poison-the-cache.md). Where identity is unknown, [refuse](bugs/unnamed-engines-mix-their-parts.md), also [a rank's](bugs/lmcache-servers-mix-ranks.md).
 
@@ -48,7 +48,7 @@ Decisions: [links and rates](links-and-rates.md), [several cards](rails.md), [pa
 
 ## Operating
 
-Decisions: [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [many leaving at once](many-hosts-leave.md), [tenants](tenants.md), [explaining a miss](explaining-misses.md), [Kubernetes](kubernetes.md).
+Decisions: [sizing](sizing.md), [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [many leaving at once](many-hosts-leave.md), [tenants](tenants.md), [explaining a miss](explaining-misses.md), [Kubernetes](kubernetes.md).
 
 **What its bugs taught.** A drain must check [what its target really has](bugs/drain-drops-tail.md). An etcd that has lost writes can repeat its revisions, so [note each write on a disk first](bugs/rollback-without-a-witness.md). A tenant hides in a namespace, so [every comparison must know of it](bugs/tenants-were-forgotten.md).
 
@@ -60,7 +60,7 @@ Decisions: [the first build](first-build.md), [local clusters](local-clusters.md
 
 ## Figures
 
-See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [1,152 hosts on them](a-second-fleet.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
+See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [the third's](third-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [1,152 hosts on them](a-second-fleet.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
 
 ## Bugs
 

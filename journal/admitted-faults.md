@@ -6,7 +6,7 @@ Each is described as it was then, and some rows overlap.
 | state | means | rows |
 |---|---|---|
 | fixed | The commit with that subject has the fix and its test | 37 |
-| open | It has an expected failure, and a line in the [known issues](../README.md#known-issues) | 59 |
+| open | It has an expected failure, and a line in the [known issues](../docs/known-issues.md) | 59 |
 | no bug | It did not happen in a real try, or breaks no promise | 65 |
 | not yet tried | No test has settled it. Take it to be real: nearly all that were tried have shown | 31 |
 
@@ -49,7 +49,7 @@ Each is described as it was then, and some rows overlap.
 | healthy-shard-waits-for-etcd | If etcd fails between the seal and the swap of a handover, that shard answers nothing until etcd is back | open | `healthy-shard-waits-for-etcd` |
 | one-death-beside-a-drained-host | If one of three hosts is drained and another dies, no session is served until an operator acts | open | `one-death-beside-a-drained-host` |
 | two-racks-race-for-shards | Two racks that reach etcd but not each other each keep some shards, so opens of the others fail on both sides | open | `two-racks-race-for-shards` |
-| mass-departure-overloads-fleet | When 144 of 1,152 nodes leave at once turns wait for seconds, and a fleet that is overloaded already may not recover | not yet tried | The waits are in [the benchmarks](../docs/benchmarks.md#other-goals). Whether an overloaded fleet recovers is not tried |
+| mass-departure-overloads-fleet | When 144 of 1,152 nodes leave at once turns wait for seconds, and a fleet that is overloaded already may not recover | not yet tried | The waits are in [the benchmarks](third-round-benchmarks.md#other-goals). Whether an overloaded fleet recovers is not tried |
 | shedding-begins-late-or-never | If the engines are short of processor time too, shedding begins late or never, and turns take many seconds or fail | open | `shedding-begins-late-or-never` |
 | large-shard-stalls-on-handover | A large shard answers nothing for seconds when it is split or handed to a host outside its group | open | `a_large_shard_answers_while_it_is_handed_to_an_outsider` |
 | two-rack-takeover-waits-for-copy | With two racks, a large shard whose owner fails waits for a copy of its state | open | `a_takeover_in_one_of_two_racks_waits_for_no_copy` |

@@ -21,7 +21,7 @@ and eight at once got 1.9.
 `harbor` with 32 MiB of disk on each host has a tail of 13.4 ms and **270 B a block, which misses the target of 250**. Its wear is 2.8, since a block of 64 B has nearly as much manifest, and each fragment a label.
 A second run had 179 ms while the machine's own host withheld 178 s of processor time, against 35 s in the first. It was not repeated.
 
-Later runs of seeds 1 to 3 are in [the benchmarks](../docs/benchmarks.md#a-working-day). The first attempt at them ran the traces with sessions and by keys side by side, on one drive, to save time:
+Later runs of seeds 1 to 3 are in [the benchmarks](third-round-benchmarks.md#a-working-day). The first attempt at them ran the traces with sessions and by keys side by side, on one drive, to save time:
 
 | 16de187, two clusters on one drive | seed 1 | seed 2 | seed 3 |
 |---|---|---|---|

@@ -41,7 +41,7 @@ in rotation, on 32 cores whose load average fell from 326 to 96 meanwhile. So th
 `make bench-llm` on cbbb8a2, five rounds at a load average of about 25, gave medians of 5,693 ms recomputing, 718 and 682 with LMCache, **151 by keys and 142 in a session**, and a floor of 99.
 On 2f733d7 and a mostly idle machine they were 6,850, 706 and 741, **178 and 177**, and 83.
 
-With streaming, and with turns from disk: see [the benchmarks](../docs/benchmarks.md#time-to-first-token).
+With streaming, and with turns from disk: see [the benchmarks](third-round-benchmarks.md#time-to-first-token).
 
 Spare copies were off, so tensorkeel's blocks crossed the loopback on the clock. LMCache's crossed no network, but it ran its path for engines without CUDA, which is not
 what it is built for: this says nothing about LMCache on a GPU. A first attempt, with four threads an engine and the first turns one after another, did not finish in five minutes.

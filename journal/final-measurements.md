@@ -1,6 +1,6 @@
 # The last measurements
 
-[The benchmarks](../docs/benchmarks.md) have the figures. This page says where each came from, and what measuring found.
+[The benchmarks](third-round-benchmarks.md) have the figures. This page says where each came from, and what measuring found.
 The sections before "`workday` at 43b27bdb" are of the second round, which ended in 0.1.0.
 
 ## Commits and machines

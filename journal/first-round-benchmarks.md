@@ -121,7 +121,7 @@ Blocks are 64 B here, and 4 KiB in `churn`. Three figures are seeds 1, 2 and 3, 
 | cores a node there | 0.0248, 0.0253 and 0.0257 | 1.25 times: met |
 | 400 machines: ten destroyed, an owner frozen for 20 s, etcd cut off | no wrong block in 473,341 turns. 1,188 failed, since four shards lost two members | no wrong answer: met |
 
-![Waits and processor time against hosts, on separate machines](../docs/harbor-against-hosts.svg)
+![Waits and processor time against hosts, on separate machines](harbor-against-hosts.svg)
 
 ## With security on
 

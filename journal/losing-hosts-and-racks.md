@@ -1,6 +1,6 @@
 # Losing hosts and racks
 
-With disks, a lost host should cost a fetch. Every figure is one run. The latest are in [the benchmarks](../docs/benchmarks.md#failures-and-restarts).
+With disks, a lost host should cost a fetch. Every figure is one run. The latest are in [the benchmarks](third-round-benchmarks.md#failures-and-restarts).
 
 ## When to repair
 

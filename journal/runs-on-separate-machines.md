@@ -187,7 +187,7 @@ Nodes go around dead links [through a third member](dead-links.md). Before they 
 
 `generate.py harbor --hosts N`. At 400 that is 60.6 million live blocks, and 255,000 created and 262,000 freed a second.
 
-![Waits and processor time against hosts](../docs/harbor-against-hosts.svg)
+![Waits and processor time against hosts](harbor-against-hosts.svg)
 
 | hosts | `tail_ms` | `p99_ms` | `p50_ms` | `max_ms` | cores a node | overhead a block | wrong, missed, failed, takeovers |
 |---|---|---|---|---|---|---|---|

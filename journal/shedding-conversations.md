@@ -14,7 +14,7 @@ With sessions the queue only grew, until turns failed. A turn is *good* if it ta
 | | 19,955 | 1,011 | 4,156 | not in 8 s |
 
 **The goal was 90% of the peak's goodput at three times capacity. It is missed.** With the nodes on two cores of a quiet machine it is 46% by keys and 75% with sessions, against 4% and 38% of 765fa00e's own peak.
-No turn fails, and 1.5 s afterwards none is late or shed. [The benchmarks](../docs/benchmarks.md#overload) have the curve.
+No turn fails, and 1.5 s afterwards none is late or shed. [The benchmarks](third-round-benchmarks.md#overload) have the curve.
 Near capacity it is worse than queueing: 3,005 good turns against 3,433 by keys, and 6,708 against 8,600 with sessions. Those are single runs, of builds that differ in other ways too. See "What limits it".
 
 ## The design, and why

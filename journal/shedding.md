@@ -3,7 +3,7 @@
 Lasting overload ended in waits of 30 s and failed turns. [An earlier attempt](overload.md) had a queue for opens, which went with [the new store](one-store.md).
 
 All figures are at a quarter of the size (`--shrink 4`), on virtual machines of 8 cores, one run each. Their own hosts withheld up to 70 s of processor time in some runs,
-so look at failures and misses before tails. [The benchmarks](../docs/benchmarks.md#overload) have the final runs.
+so look at failures and misses before tails. [The benchmarks](third-round-benchmarks.md#overload) have the final runs.
 
 ## Two different collapses
 
@@ -199,7 +199,7 @@ These runs are of seed 1, with the log, on f5a7baf. Their 32 cores were shared a
 | `workday` | 1,076 | 471 | 0.003% | none |
 | `workday-burst`, three pairs | 3,637, 4,290, 6,588 | 16,484, 4,116, 9,828 | 0.07%, 0.17%, 0.48% | 1.0%, 0.13%, 0.28% |
 
-The burst's first pair had load averages of 167 and 307, and the others of 174 to 196. On quiet machines it had not grown, and no turn failed at load 2: see [the benchmarks](../docs/benchmarks.md#overload).
+The burst's first pair had load averages of 167 and 307, and the others of 174 to 196. On quiet machines it had not grown, and no turn failed at load 2: see [the benchmarks](third-round-benchmarks.md#overload).
 
 ## What is left
 

@@ -1,4 +1,4 @@
-"""Shows each bug that the README lists. Run it through `make test-known-issues`.
+"""Shows each bug that the README or docs/known-issues.md lists. Run it through `make test-known-issues`.
 
 Every file with a hyphen in its name is a script that sets a scene on real processes. It exits with 1 if it
 has shown its bug, with 0 if it has not, and with 2 if it could not set its scene. It can also be run by
@@ -7,7 +7,7 @@ in target/known-issues.
 
 Many of them are races, so only a script that has decayed fails the run: one that cannot be imported, or uses
 a name or a flag that is gone. When a bug is fixed, give it an ordinary test, and delete its script and its
-line in the README.
+line.
 """
 
 from pathlib import Path

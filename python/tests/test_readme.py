@@ -1,10 +1,11 @@
-"""The README's known issues and the expected failures match one to one."""
+"""The known issues, in the README and on their page, and the expected failures match one to one."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 SECTION = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+SECTION += (ROOT / "docs/known-issues.md").read_text()
 TESTS = re.findall(r"^- .* `([\w-]+)`$", SECTION, re.MULTILINE)
 
 
