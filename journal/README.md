@@ -36,7 +36,7 @@ Decisions: [the client](engine-client.md), [the gateway](engine-gateway.md), [ra
 
 ## Weights
 
-Decisions: [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md), [timing a training loop](timing-a-training-loop.md).
+Decisions: [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md), [versions for ever](versions-for-ever.md), [several writers](several-writers.md), [deltas](deltas.md), [compiled results](compiled-results.md), [loading during a publish](loading-during-a-publish.md), [the cache follows them](cache-follows-weights.md), [timing a training loop](timing-a-training-loop.md).
 
 **What its bugs taught.** Give up a copy only on another host's fresh word. A stopping node [cannot assume that it will be back](bugs/last-holder-exits-cleanly.md). A place in a list [must be checked when the list changes](bugs/replica-runs-out-of-trackers.md).
 
