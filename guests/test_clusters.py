@@ -143,7 +143,7 @@ def test_fragments_go_to_and_come_from_other_hosts_drives(guests: list[Guest], c
 
 
 def test_a_short_check_finds_nothing(guests: list[Guest]) -> None:
-    """With the tests' own build the load is more than a guest can carry, and shards fall silent for seconds."""
+    """With the tests' own build this load saturates a guest, and shards fall silent for seconds."""
     before = sum(guests[0].received_by_cards())
 
     print(guests[0].run("optimised check --seconds 30 --rate 100 --scale 4 --node-arg=--rdma"))
