@@ -54,7 +54,7 @@ Decisions: [sizing](sizing.md), [looking at a cluster](looking-at-a-cluster.md),
 
 ## Testing
 
-Decisions: [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md), [how a replay is scored](how-a-replay-is-scored.md). The outside checker needs [a patch](outside-checker-since-98f251a8.patch) for this release.
+Decisions: [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying Estuary](replaying-estuary.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md), [simulating whole nodes](whole-node-simulator.md), [CI side by side](ci-side-by-side.md), [CI on eight cores](ci-on-eight-cores.md), [how a replay is scored](how-a-replay-is-scored.md). The outside checker needs [a patch](outside-checker-since-98f251a8.patch) for this release.
 
 **What its bugs taught.** A check finds only [the faults that it injects](bugs/checks-lacked-faults.md), and [each excuse in its judge](bugs/judge-excuses-too-much.md) can hide a bug. A test that plants damage [races with whatever mends it](bugs/scrubber-finds-a-tests-rot.md).
 

@@ -1,0 +1,34 @@
+# CI on eight cores
+
+**The problem.** `.ci/run` took 38 to 46 minutes on 32 cores, and must now end within 90 on 8 cores and 32 GiB. It ran one suite at a time there, and the engines' tests two files at a time.
+
+These are minutes of processor time, beside other work.
+
+| | |
+|---|---|
+| the tests' build; the optimised one | 52; 39 |
+| Rust's tests, which all passed at a load of 35 to 55 | 56 |
+| the engines' tests, with most engines forked but before their pages were frozen | about 160 |
+
+## The engines
+
+Nearly all of an engine's start is imports, and each of its three processes makes them again. No module was compiled anew, and Debian's optimised Python saved only an eighth.
+
+| vLLM with a tiny model, until its first answer | processor time | memory |
+|---|---|---|
+| spawned, as for users | 55 s | 2.6 GB |
+| forked | 29 s | 1.7 GB |
+| forked, with `gc.freeze` before each fork | 20 s | 1.2 GB |
+
+So under 16 cores the engines fork, and no test or assertion changes. A fork could hide a plugin that loads in only one process, so the main file of each engine and the tests of vLLM's releases still spawn.
+So do those with LMCache: vLLM's worker inspects every module that is loaded, and fails on one of LMCache's.
+
+Four files at once, beside compilers, ran out of memory. The file with two ranks took 15 GB while it spawned.
+
+## The guests' check
+
+It failed on 32 cores with five turns that "fell back although their shard could answer". We had suspected [the news of outages](news-of-an-outage.md), but each case that was printed shows a shard that really was silent for over a second.
+Other calls to it took 1.5 to 2 s, and a handover 3 s. Ordinary calls took 0.1 to 1 s, so the guest was saturated. The judge knows only stalls of 200 ms, and [saw no cause](bugs/slow-handover-makes-turns-fall-back.md).
+
+The check's load, seed and judge are unchanged. It now runs the optimised build, and a guest gets up to eight processors, where it would have had two. That build has no debug assertions, which the other guests' tests and the three checks on the host keep.
+The judge still cannot tell such a saturated cluster from a wrong fallback.
