@@ -13,6 +13,8 @@
 
 The figures are processor time, in a debug build on a machine at a load of 50, for parts of 256 KiB that lie apart or 268 MB in all. Each is the range of three to five passes.
 
+One vLLM 0.32 on the CPU also ran with `check_on_gpu` under the interpreter. It loaded 192 tokens, missed them once a block had rotted, and hit again, with the same answer each time. No test repeats that.
+
 ## A rank's digest
 
 A rank has only its part of a block, so it cannot compute the version. The index already has [a digest for each eighth](checking-a-byte-once.md#leaves).
