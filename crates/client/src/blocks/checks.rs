@@ -16,6 +16,9 @@ use crate::payload::{MAX_CALLER_BYTES, on_threads, outcome_of, threads_for};
 
 /// Threads share a check in so many pieces each, so that one which is held up leaves its share to the others.
 const CLAIMS_PER_THREAD: usize = 16;
+/// A check needs so many times the bytes of a write to be worth another thread. It is quicker, and its threads are new:
+/// each maps and unmaps a stack, which holds up every other thread of the process.
+const BYTES_PER_WRITTEN_BYTE: usize = 8;
 
 /// When the bytes of a view are checked. One that is joined from several has the greatest of theirs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,9 +154,12 @@ impl Blocks {
         };
         // A chunk's blocks are mostly alike.
         let bytes = |span: Span| self.blocks_of(span).next().map_or(0, |it| it.size() * span.blocks as usize);
-        let bytes = self.spans(positions.clone()).into_iter().filter(&is_due).map(bytes).sum();
-        let threads = threads_for(bytes, positions.len(), ranks);
-        let step = positions.len().div_ceil(CLAIMS_PER_THREAD * threads.max(1)) as u32;
+        let bytes: usize = self.spans(positions.clone()).into_iter().filter(&is_due).map(bytes).sum();
+        let threads = threads_for(bytes / BYTES_PER_WRITTEN_BYTE, positions.len(), ranks);
+        if threads <= 1 {
+            return first_among(positions);
+        }
+        let step = positions.len().div_ceil(CLAIMS_PER_THREAD * threads) as u32;
         let next = AtomicU32::new(positions.start);
         let first_damaged = || {
             let claimed = std::iter::repeat_with(|| next.fetch_add(step, Relaxed));
