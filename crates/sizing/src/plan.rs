@@ -92,8 +92,13 @@ impl Plan {
         if !(1. ..=MOST_SESSIONS_A_HOST * f64::from(traffic.hosts)).contains(&traffic.sessions) {
             return Err(Error("there must be a session, and at most a million for each host".into()));
         }
-        if wishes.memory_bytes.is_some_and(|memory| memory <= wishes.weights_bytes) {
-            return Err(Error("the weights would take all of that memory".into()));
+        // A turn needs all of its session in memory at once, whatever the drives hold.
+        let least = wishes.weights_bytes + traffic.bytes(traffic.context.at(0.99));
+        if wishes.memory_bytes.is_some_and(|memory| memory < least) {
+            return Err(Error(format!(
+                "that memory cannot hold the weights and one long session, which take {:.1} GB",
+                least / 1e9
+            )));
         }
         let links = wishes.link_bytes_per_s.map_or(LINKS_GBIT.map(|it| it * 1e9 / 8.).into(), |it| vec![it]);
         let cores = wishes.cores.map_or(CORES.into(), |it| vec![it]);
@@ -136,7 +141,8 @@ impl Plan {
             false => (FILL_WITHOUT_DRIVES, wishes.keep_s),
         };
         // One may arrive before another has left.
-        let least_room = 2. * traffic.bytes(traffic.context.at(0.99));
+        let [long, longest] = [0.99, 1.].map(|share| traffic.bytes(traffic.context.at(share)));
+        let least_room = longest.max(2. * long);
         let wished_room = least_room.max(traffic.room_for(wished_s) / fill);
         let memory_bytes = wishes.memory_bytes.unwrap_or(rounded_up(wishes.weights_bytes + wished_room));
         let room = memory_bytes - wishes.weights_bytes;

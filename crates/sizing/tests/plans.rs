@@ -85,6 +85,13 @@ fn sessions_that_outlast_memory_come_from_drives_or_are_computed() {
 }
 
 #[test]
+fn memory_that_cannot_hold_one_session_is_refused_also_beside_drives() {
+    let refusal = Plan::new(&steady(), &Wishes { memory_bytes: Some(5.9 * GB), ..given() }).unwrap_err();
+
+    assert!(refusal.to_string().contains("6.0 GB"), "{refusal}");
+}
+
+#[test]
 fn one_link_queues_as_theory_says() {
     // So many sessions arrive at random. Each takes the link for 1 s, and it is busy for a fifth of the time.
     let traffic = Traffic { hosts: 1, sessions: 200_000., pause: spread(&[1e6]), ..steady() };

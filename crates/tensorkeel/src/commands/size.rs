@@ -235,7 +235,8 @@ fn warnings(plan: &Plan, wishes: &Wishes) -> Vec<String> {
         (missed > 0., format!("{missed:.1}% of turns come after more than {kept}, and are computed again")),
         (
             plan.is_cramped,
-            "the longest sessions take over half of a host's room, so expect longer waits".into(),
+            "the longest sessions take over half of a host's room, so expect long waits and some misses"
+                .into(),
         ),
         (
             plan.write_budget_bytes_per_s.is_some(),
