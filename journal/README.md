@@ -24,7 +24,7 @@ Decisions: [one store](one-store.md), [the allocator](arena-allocator.md), [slab
 
 ## Disks
 
-Decisions: [the disk tier](disk-tier.md), [large chunks](large-chunks.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [a holder at a real host's counts](no-stalls.md), [drives that have turned over](aging-drives.md), [reading small fragments](reading-small-fragments.md), [small chunks](small-chunks-on-disk.md), [what drives add to a turn](what-drives-add-to-a-turn.md), [drains and repairs](moving-fragments-in-packs.md).
+Decisions: [the disk tier](disk-tier.md), [large chunks](large-chunks.md), [merging](merging.md), [recorded groups](drive-groups.md), [any parity](any-parity.md), [reconciling](reconciling-what-changed.md), [wear](spending-wear.md), [rewinds](rewinds.md), [a hybrid's state](state-is-not-a-cut.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md), [marks](marks.md), [a holder at a real host's counts](no-stalls.md), [drives that have turned over](aging-drives.md), [reading small fragments](reading-small-fragments.md), [small chunks](small-chunks-on-disk.md), [what drives add to a turn](what-drives-add-to-a-turn.md), [drains and repairs](moving-fragments-in-packs.md).
 
 **What its bugs taught.** Repair that news sets off [misses what it does not hear of](bugs/repair-may-miss-a-chunk.md). One loop that compares files with a record replaced three algorithms. Judge a drive by [the calls that have not returned](bugs/hung-drive.md). Whatever is written before it is listed [needs its own reason to stay](bugs/rewinds-copy-is-lost.md).
 

@@ -109,6 +109,31 @@ By the count of faults, a fresh huge page took this virtual machine over a milli
 
 Packing in memory goes through a vector of the chunk's size. That no longer fits a cache, which probably explains why it costs more with large chunks. Packing into the arena would save at most 0.03, and would have to reserve before it knows the size.
 
+### On a quiet machine
+
+`bench/real_turns.py --disk 3GB`, in a release build with chunks of 16 MiB, on a processor without AVX-512. Each row is one run of three writes and four reads of 1.3 GB. **Both goals are missed.**
+
+| the nodes' s/GB | write; the goal is 0.9 | read; the goal is 0.5 |
+|---|---|---|
+| as it is | 1.46 to 1.66 | 0.77 to 1.22 |
+| without `fringe`, as with a real host's heap | 1.30 to 1.37 | 0.86 to 1.16 |
+| with `packing = "never"` | 1.24 to 1.39 | **0.57 to 0.65** |
+
+Only one part of a read is large: packing idle chunks in memory, at 0.16 for the code and 0.18 for its two copies. It begins when a node reads back a third of its memory in five seconds.
+This benchmark does so with 1.9 GB. A host with 300 GB would need 20 GB/s, so the last row is its usual cost. Packing straight into the arena should save about 0.15 of the rest, and was not built.
+
+| by the profile, s/GB | write | read |
+|---|---|---|
+| packing; unpacking | 0.16 | 0.10 |
+| hashing for versions, leaves and checks | 0.20 | 0.09 |
+| the kernel's two copies | 0.23 | 0.12 |
+| the holders' copy into whole pages; the store in the arena | 0.18 | 0.04 |
+| the holders' checksums | 0.06 | 0.04 |
+| parity, and clearing buffers | 0.12 | 0.05 |
+| pinning pages | 0.04 | 0.03 |
+
+No one change would reach either goal. A holder could receive into aligned pages once it has placed the record, and a chunk that the node has just hashed need not be verified. Those are 0.2 together.
+
 ## RDMA
 
 A stream had one message in flight, for one block, and asked for each over its socket. With `link_rate` a message had 256 KiB.

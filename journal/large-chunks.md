@@ -11,7 +11,7 @@ An independent tester (a model) replayed 23,669 recorded turns through a model o
 |---|---|---|---|---|
 | 4 MiB and 64 blocks | 40 | 1.00 | 79 | 1.00 |
 | **32 MiB and 1,024 blocks** | 5.6 | 1.00 | 44 | 1.00 |
-| that, and merging idle chunks under 4 MiB, which is not built yet | 5.6 | 1.00 | 10 | 1.19 |
+| that, and [merging](merging.md) idle chunks under 4 MiB | 5.6 | 1.00 | 10 | 1.19 |
 | merging everything into runs of 128 MiB | 1.4 | 1.99 | 4.5 | 1.74 |
 | a tail in memory, and runs that are written once | 1.3 | 1.00 | 4.3 | 1.00 |
 

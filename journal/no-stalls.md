@@ -52,6 +52,10 @@ The gain of the bulk build by itself was not measured.
 Applying the marks takes two cold lookups for each chunk. Tables that are hashed by the fingerprint, or a mirror built from the labels, would remove most of that.
 After a restart, each holder of a group still compares all its chunks with the others, in slices.
 
+**On a quiet machine,** one run of a release build at 6 million stopped in 0.7 s, hit after **13.6 s** and was ready after 25.1 s. No read missed, and no status call took over 3 ms. So the goal is still missed.
+By a profile the drives' thread took about 7 s, of which 1.8 went to the labels and 1 to sorting. Meanwhile the control thread spent about 8 s on entering hints, and then took in the marks.
+This one host lists every chunk of which it has a fragment. With 6+2 a host has the hints of an eighth as many, so a real one may meet the goal. That was not run.
+
 ## Forks
 
 A fork now looks at once only for the chunks that may not be on the drives. Its other claims leave at 10,000 chunks a second, or faster if the last would wait for over five seconds.
@@ -66,6 +70,10 @@ A fork now looks at once only for the chunks that may not be on the drives. Its 
 Those had no takeover. Two of four other runs of the change had four each, with turns of up to 9 s. With 6,250 chunks both builds collapse, with turns of over 30 s. Links had no time slice yet in either.
 The twelve nodes were short of processors, and spreading removes no work. Without drives the run still took 5.9 s of the control threads, 0.31 MB a child and 2.4 s for the longest turn.
 The drives' half is 1.9 million claims and three marks for each child. Next, a node should claim a chunk once for all its forks, and a mark should not repeat the chunks that the holder has.
+
+**On a quiet machine the goal is met,** with no further change here. Two runs of a release build on 32 cores had longest turns of 0.146 and 0.144 s, no takeover, 0.25 MB for each child and 5.4 s of the control threads.
+The workload `forks` with `real_block_bytes` of 2 MiB misses its own: 911 ms over a floor of 412, or 2.2 times where the goal is 1.25, in one run of seed 7411. No block was missed.
+The open took 365 ms of that and the replayer's checks 522, with the replayer up to 316 ms late. So the checks of many children at once are the first thing to look at.
 
 ## Shards
 

@@ -174,7 +174,8 @@ async fn serve(
     if config.cache_disk.is_some() {
         spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));
     }
-    let sessions = Sessions::start(me, clock, directory.clone(), store.clone(), links.clone());
+    let sessions =
+        Sessions::start(me, clock, directory.clone(), store.clone(), links.clone(), config.merge_after);
     let moves = Moves::start(sessions.clone(), links.clone());
     let spares = Spares::start(&config, sessions.clone(), links.clone());
     let prefixes =

@@ -74,6 +74,7 @@ pub async fn check_with(memory: Memory, disks: Option<Disks>, duration: Duration
     };
     shape.node_args.extend(wanted.disk_bytes_per_s.map(|rate| format!("--cache-disk-rate={rate}")));
     shape.node_args.extend(rand::random_bool(0.3).then(|| "--max-owners=3".into()));
+    shape.node_args.push(format!("--merge-after={}ms", random_range(100..2000)));
     eprintln!("{shape:?}");
     let cluster = Simulated {
         sim: Sim::start(shape).await,

@@ -124,6 +124,8 @@ pub struct DiskStatus {
     pub unwritten_bytes: u64,
     /// Payload that has come back from any host's drives into its memory.
     pub restored_bytes: u64,
+    /// Payload that it has written again, to merge small chunks.
+    pub merged_bytes: u64,
     /// Operations on its drives that have failed, and fragments that were rotten.
     pub errors: u64,
     /// Drives that take no writes.

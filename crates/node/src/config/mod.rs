@@ -52,6 +52,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// How new blocks are grouped.
     pub chunk_size: ChunkSize,
+    /// How long a session or a chain is idle before its small chunks are merged.
+    pub merge_after: Duration,
     /// The disk tier of the cache, if there is one.
     pub cache_disk: Option<CacheDisk>,
     /// The directories that are named for it, if there is none. They may have a file of an earlier life.

@@ -206,6 +206,10 @@ pub struct Settings {
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
     pub cache_stripe: Option<String>,
+    /// How long a session is idle before its small chunks are written again as large ones, which need less memory to list [default: 10min]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_MERGE_AFTER", value_name = "DURATION")]
+    pub merge_after: Option<String>,
 
     /// Where engines connect [default: tensorkeel/node.sock in /run, or in the user's runtime directory]
     #[arg(help_heading = "Engines")]
@@ -457,6 +461,8 @@ impl Settings {
             .unwrap_or(
                 ChunkSize::for_memory(memory.unwrap_or(DEFAULT_MEMORY_BYTES)).on_link(link_bytes_per_s),
             ),
+            merge_after: setting!(merge_after, "100ms to a year, such as 10min", period)
+                .unwrap_or(Duration::from_mins(10)),
             idle_cache_dirs: if has_disk { Vec::new() } else { cache_disk.dirs.clone() },
             cache_disk: has_disk.then_some(cache_disk),
             cache_stripe: setting!(cache_stripe, "1 to 12, plus 0 to 4, such as 3+1 or 6+2", parsed),

@@ -71,6 +71,7 @@ pub(super) fn render(figures: &Figures, names_tenants: bool) -> String {
         ("disk_written_bytes_total", status.disk_written_bytes, "Bytes written to its drives for the cache. This is their wear."),
         ("disk_read_bytes_total", status.disk_read_bytes, "Bytes read from them."),
         ("disk_restored_bytes_total", status.disk.restored_bytes, "Payload that came back into its memory from any host's drives."),
+        ("disk_merged_bytes_total", status.disk.merged_bytes, "Payload that it has written again, to merge small chunks."),
         ("disk_unwritten_bytes_total", status.disk.unwritten_bytes, "Payload that was appended here and left out, for the budget's sake or because drives were behind or failing."),
         ("disk_errors_total", status.disk.errors, "Operations on its drives that failed, and fragments that were rotten."),
         ("spans_dropped_total", figures.dropped_spans, "Spans that no collector has taken."),

@@ -135,8 +135,10 @@ impl Search<'_> {
         let stuck = self.followed.requested.remove(&self.len).map(|(chunk, _)| chunk);
         let failed = Vec::from_iter(tried.into_iter().filter(|(_, chunk)| Some(*chunk) == stuck));
         for &(head, chunk) in failed.iter().filter(|_| !self.is_shed) {
+            let (sessions, chain) = (&self.prefixes.sessions, chain(head));
             if self.followed.sought.insert((head, chunk))
-                && self.prefixes.sessions.find_further_source(&chain(head), &[chunk]).await
+                && (Box::pin(sessions.has_dropped(&chain, chunk, self.deadline)).await
+                    || sessions.find_further_source(&chain, &[chunk]).await)
             {
                 return true;
             }

@@ -49,7 +49,7 @@ pub(super) enum Answer {
     /// The latest first.
     Crowd(Vec<Place>),
     /// The chains that had the key of a put before its word, the earliest first, and the one that may be getting it just now.
-    Rivals(Vec<KeyId>, Option<KeyId>),
+    Rivals(Vec<Place>, Option<KeyId>),
     Incarnation(Option<Stamp>),
 }
 

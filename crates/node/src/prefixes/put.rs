@@ -200,8 +200,11 @@ impl Prefixes {
                 memory.find_key(piece.namespace, piece.after?.as_bytes(), |_, _| 1)?;
             Some(Found { chunks: vec![chunk.id()], last_block })
         };
-        let Found { chunks, last_block } = self.recent.borrow_mut().take(piece.first_key()).or_else(told)?;
-        self.sessions.lineage(&*memory.last_user(*chunks.last()?)?, &chunks, last_block, first)
+        let follow = |Found { chunks, last_block }| {
+            self.sessions.lineage(&*memory.last_user(*chunks.last()?)?, &chunks, last_block, first)
+        };
+        // What the resolve has found may have been merged since.
+        self.recent.borrow_mut().take(piece.first_key()).and_then(follow).or_else(|| follow(told()?))
     }
 
     /// The blocks of `chunks` in `range`. A chunk that lies there only in part is copied.

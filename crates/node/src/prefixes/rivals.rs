@@ -34,9 +34,10 @@ impl Prefixes {
         limit: Duration,
     ) -> Result<Option<Vec<Version>>> {
         let (rivals, landing) = self.announce(piece, chain, limit).await;
-        for head in rivals {
+        for Place { record: head, position, .. } in rivals {
             let rival = SessionId::chain(piece.namespace, head);
-            if let Some(winners) = Box::pin(self.winners_in(&rival, piece, Some(head) == landing)).await? {
+            let winners = self.winners_in(&rival, Some(position), piece, Some(head) == landing);
+            if let Some(winners) = Box::pin(winners).await? {
                 return Ok(Some(winners));
             }
         }
@@ -49,7 +50,7 @@ impl Prefixes {
         piece: &Piece<'_>,
         chain: &SessionId,
         limit: Duration,
-    ) -> (Vec<KeyId>, Option<KeyId>) {
+    ) -> (Vec<Place>, Option<KeyId>) {
         let (key, head) = (piece.first_key(), chain.as_chain().expect("it is a chain"));
         let Some(owner) = self.owner_of(key).filter(|_| !self.directory.is_down(key.slot())) else {
             self.announce_later(key, chain);
@@ -110,21 +111,26 @@ impl Prefixes {
             places: self.key_index.get(key, LATEST_PLACES),
             ..Listing::default()
         });
-        let mut rivals = Vec::from_iter(listing.chain);
+        let mut rivals = Vec::from_iter(listing.chain.map(Place::somewhere_in));
         for place in [Kind::Chain, Kind::Heir].into_iter().flat_map(|kind| listing.of(kind).rev()) {
-            rivals.extend((!rivals.contains(&place.record)).then_some(place.record));
+            match rivals.iter_mut().find(|it| it.record == place.record) {
+                Some(known) => known.position = known.position.min(place.position),
+                None => rivals.push(*place),
+            }
         }
         let landing = self.key_index.landing(key);
         self.key_index.take_announced(&[hint(key, Place::somewhere_in(chain))]);
         Answer::Rivals(rivals, landing)
     }
 
-    /// The versions that `chain` can give for the first blocks of `piece`, if a put there began at the same key.
+    /// The versions that `chain` can give for the first blocks of `piece`, if a chunk there begins at the same key.
+    /// A merged chunk has that key further on, at the `position` that a hint gives.
     ///
     /// A put that `is_landing` there gets a moment to commit, and its host to hear of that.
     pub(super) async fn winners_in(
         &self,
         chain: &SessionId,
+        position: Option<u32>,
         piece: &Piece<'_>,
         is_landing: bool,
     ) -> Result<Option<Vec<Version>>> {
@@ -133,10 +139,11 @@ impl Prefixes {
         let (mut until, mut pause) = (None, FIRST_PAUSE);
         loop {
             if self.sessions.list_unless_silent(chain, piece.least_wait(), piece.deadline).await {
+                let middle = position.and_then(|it| self.sessions.chunk_at(chain, it));
                 if self.sessions.attachment_of(chain).is_some() {
                     return Ok(None);
-                } else if self.lists_first_key(chain, piece)
-                    && let Some(versions) = self.versions_in(chain, piece).await?
+                } else if (middle.is_some() || self.lists_first_key(chain, piece))
+                    && let Some(versions) = self.versions_in(chain, middle, piece).await?
                 {
                     return Ok(Some(versions));
                 }
@@ -156,9 +163,15 @@ impl Prefixes {
         self.sessions.lists(chain, |chunk| chunk.first_key == key)
     }
 
-    async fn versions_in(&self, chain: &SessionId, piece: &Piece<'_>) -> Result<Option<Vec<Version>>> {
+    async fn versions_in(
+        &self,
+        chain: &SessionId,
+        middle: Option<usize>,
+        piece: &Piece<'_>,
+    ) -> Result<Option<Vec<Version>>> {
         let keys: HashSet<_> = piece.blocks.iter().map(|block| KeyHash::of(block.key.as_bytes())).collect();
-        let locate = || self.sessions.locate(chain, |_, chunk| keys.contains(&chunk.first_key));
+        let locate =
+            || self.sessions.locate(chain, |at, chunk| Some(at) == middle || keys.contains(&chunk.first_key));
         let wants = locate();
         let mut manifests = self.store.describe(&wants).await;
         let unknown =

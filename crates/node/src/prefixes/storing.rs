@@ -51,7 +51,7 @@ impl<'a> Storing<'a> {
         let (sessions, named) = (&prefixes.sessions, self.chain(piece.first_key()));
         if let Some(Lineage { chain, predecessor, chunks, .. }) = &lineage {
             if *predecessor == Predecessor::Rival {
-                if let Some(winners) = Box::pin(prefixes.winners_in(chain, piece, false)).await? {
+                if let Some(winners) = Box::pin(prefixes.winners_in(chain, None, piece, false)).await? {
                     return Ok(Some(winners));
                 }
             } else if *predecessor != Predecessor::Passed && !prefixes.directory.is_down(chain.slot()) {
@@ -84,7 +84,7 @@ impl<'a> Storing<'a> {
             }
             match self.create(&chain, lineage, None).await? {
                 Some(Verdict::Applied) => return Ok(None),
-                Some(_) if let Some(winners) = prefixes.winners_in(&chain, piece, true).await? => {
+                Some(_) if let Some(winners) = prefixes.winners_in(&chain, None, piece, true).await? => {
                     return Ok(Some(winners));
                 }
                 _ => {}

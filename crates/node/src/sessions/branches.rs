@@ -47,7 +47,8 @@ impl Sessions {
             } else if let Some(whole) = bytes {
                 // A chain would serve the rest of the chunk too, which may have been truncated or freed.
                 let need = Need::of_call(Some(session), until);
-                let copy = memory.copy_front(&whole, listed.blocks as usize, &session.namespace, need).await;
+                let copy =
+                    memory.copy_front(vec![whole], listed.blocks as usize, &session.namespace, need).await;
                 kept.extend(copy.ok().map(|copy| (copy.whole(), Some(copy))));
             }
         }

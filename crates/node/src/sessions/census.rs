@@ -39,7 +39,7 @@ impl Sessions {
             if most == Possession::Has {
                 return Some(most);
             }
-            if !self.refresh_sources(session.clone()).await {
+            if self.refresh_sources(session.clone()).await.is_none() {
                 break;
             }
         }

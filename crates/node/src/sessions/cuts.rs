@@ -16,7 +16,7 @@ use std::time::Duration;
 use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
-use tensorkeel_protocol::disk::Reference;
+use tensorkeel_protocol::disk::{Claim, Reference};
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_protocol::state::{Replacement, SessionOp, Verdict};
 use tokio::sync::Semaphore;
@@ -29,9 +29,9 @@ use crate::directory::walk;
 use crate::store::{Cached, Need, Purpose, Want};
 
 /// For each step of an attempt, and before the first. The turn that has cut the chunk has usually ended by then.
-const STEP_TIME: Duration = Duration::from_secs(2);
+pub(super) const STEP_TIME: Duration = Duration::from_secs(2);
 /// The pauses between attempts grow to this.
-const MAX_PAUSE: Duration = STEP_TIME.saturating_mul(8);
+pub(super) const MAX_PAUSE: Duration = STEP_TIME.saturating_mul(8);
 /// An owner leaves a record to its home until it has been idle for this long, and looks for parts as often.
 const PATIENCE: Duration = STEP_TIME.saturating_mul(4);
 /// Or until it has seen the part for this long. A busy session may never rest on one host.
@@ -142,25 +142,43 @@ impl Sessions {
         if !is_part(part, &original) {
             return Some(());
         }
-        let until = Instant::now() + STEP_TIME;
+        let began = Instant::now();
+        let until = began + STEP_TIME;
         let need = Need::of_call(Some(session), until);
-        let copying = memory.copy_front(&original, part.blocks as usize, &session.namespace, need);
+        let copying = memory.copy_front(vec![original], part.blocks as usize, &session.namespace, need);
         let chunk = timeout_at(until, copying).await.ok()?.ok()?;
         let copy = chunk.whole().replacing(part);
         let _kept = memory.refer(&Arc::new(session.clone()), copy, Class::Unwritten);
         memory.admit(&chunk);
-        drop((original, chunk));
+        drop(chunk);
         // The original is erased once it is not listed, so the copy must be on the drives before.
         timeout(MAX_PAUSE, store.disks().secure(copy, part, reference, is_repeat))
             .await
             .ok()
             .filter(|is_there| *is_there)?;
+        self.commit_replacement(
+            session,
+            Replacement { epoch, index, originals: vec![part], copy },
+            None,
+            began,
+        )
+        .await
+    }
 
+    /// The copy was written after `began`. Its `bytes` stay here, however late this lands. It is `None` unless it is known to have.
+    pub(super) async fn commit_replacement(
+        self: &Rc<Self>,
+        session: &SessionId,
+        replacement: Replacement,
+        bytes: Option<Chunk>,
+        began: Instant,
+    ) -> Option<()> {
         let deadline = Instant::now() + STEP_TIME;
-        let lock = self.lock(session, deadline).await.ok()?;
-        let op = SessionOp::Replace(Box::new(Replacement { epoch, index, part: part.id, copy }));
-        let is_applied =
-            self.commit(lock, op, Vec::new(), deadline).await.ok()?.0.verdict == Verdict::Applied;
+        // After a pause of this node, the holders may be about to give a merged chunk up.
+        let lock =
+            self.lock(session, deadline).await.ok().filter(|_| began.elapsed() < Claim::MERGE_TIME / 4)?;
+        let (op, bytes) = (SessionOp::Replace(Box::new(replacement)), Vec::from_iter(bytes));
+        let is_applied = self.commit(lock, op, bytes, deadline).await.ok()?.0.verdict == Verdict::Applied;
         // The copy here may have missed the notice of another's replacement.
         self.doubt((!is_applied).then_some(session));
         is_applied.then_some(())

@@ -16,6 +16,7 @@ mod hits;
 mod holdings;
 mod inspection;
 mod marks;
+mod merges;
 mod moves;
 mod opening;
 mod overlap;
@@ -110,6 +111,7 @@ impl Sessions {
         directory: Rc<Directory>,
         store: Rc<Store>,
         links: Rc<Links>,
+        merge_after: Duration,
     ) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
         let listed = holdings.clone();
@@ -145,6 +147,7 @@ impl Sessions {
         spawn_local(this.clone().look_at_drives());
         spawn_local(this.clone().free_strays());
         spawn_local(this.clone().find_parts());
+        spawn_local(this.clone().merge_idle(merge_after));
         this
     }
 

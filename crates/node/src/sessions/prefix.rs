@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use tensorkeel_core::engine::View;
-use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Version};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, NodeId, Result, SessionId, Version};
 use tensorkeel_memory::Chunk;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,8 +25,8 @@ pub(crate) struct Prefix {
     continues: bool,
     /// The next block was given up, because of the caller's limit.
     pub(super) is_shed: bool,
-    /// If no holder gave the next block, those that were asked for it.
-    pub(super) asked_in_vain: Option<Vec<NodeId>>,
+    /// If no holder gave the next chunk, which that is and who was asked for it.
+    pub(super) asked_in_vain: Option<(ChunkId, Vec<NodeId>)>,
     pub(super) in_use: InUse,
 }
 
@@ -79,7 +79,7 @@ impl Gathered {
             let Some(chunk) = prefix.arrival(session, bytes, deadline).await? else {
                 let listed = self.sources.iter().filter(|holder| holder.blocks > prefix.blocks);
                 let asked = listed.map(|holder| holder.node).take(MAX_SOURCES);
-                prefix.asked_in_vain = (!prefix.is_shed).then(|| asked.collect());
+                prefix.asked_in_vain = (!prefix.is_shed).then(|| (part.id, asked.collect()));
                 break;
             };
             arrived(prefix.blocks, part, &chunk);

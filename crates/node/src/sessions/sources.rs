@@ -1,13 +1,14 @@
 //! Looks for new holders, or for a session whose copy is gone, before a miss is reported.
 //!
 //! A copy knows the holders that there were when it was listed. A drain may have passed the blocks on since, or
-//! another host may have taken a spare. Only the directory knows, and a miss is better than waiting long for it.
+//! another host may have taken a spare. The home may also have merged the chunks that the copy lists. Only the directory knows, and a miss is better than waiting long for it.
 
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, Result, SessionId};
+use tensorkeel_core::{ChunkId, NodeId, Result, SessionId};
+use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
@@ -33,13 +34,14 @@ impl Sessions {
         mut attempt: impl AsyncFnMut() -> Result<(Prefix, T)>,
     ) -> Result<(Prefix, T)> {
         let (mut outcome, mut fruitless) = (attempt().await?, 0);
-        while let (Prefix { blocks, asked_in_vain: Some(asked), .. }, _) = &outcome
+        while let (Prefix { blocks, asked_in_vain: Some((missed, asked)), .. }, _) = &outcome
             && fruitless < MAX_FRUITLESS_RETRIES
         {
             let (blocks, is_confirmed) = (*blocks, Box::pin(self.ask_for_sources(session, deadline)).await);
             // A new home says that it lacks what it is still fetching, so it deserves a second question.
             let spent = if is_confirmed && fruitless == 0 { &[] } else { &asked[..] };
-            if !self.has_source_besides(session, blocks, spent)
+            if !self.lists_another(session, blocks, *missed)
+                && !self.has_source_besides(session, blocks, spent)
                 && !Box::pin(self.has_further_source(session, blocks, deadline)).await
             {
                 break;
@@ -77,13 +79,37 @@ impl Sessions {
             self.list_again(session, deadline).await;
             return self.role(session).is_some();
         }
-        if let Some(until) = self.wait_limit(session, deadline)
-            && let Ok(Ok(true)) = timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await
-        {
+        if self.catch_up(session, deadline).await.is_some() {
             return true;
         }
         self.learn_sources_from_members(session, deadline).await;
         false
+    }
+
+    /// Tells the copy of new holders and of merges. It is `None` unless the directory answers in time.
+    async fn catch_up(&self, session: &SessionId, deadline: Instant) -> Option<()> {
+        let until = self.wait_limit(session, deadline)?;
+        if timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await.ok()?.ok()?? {
+            drop(self.look_up(session, until).await);
+        }
+        Some(())
+    }
+
+    /// Whether `chunk` of `chain`, which could not be had, turns out to be listed no more. It may have been merged.
+    pub(crate) async fn has_dropped(&self, chain: &SessionId, chunk: ChunkId, deadline: Instant) -> bool {
+        if self.role(chain) != Some(Role::Home)
+            && self.lists(chain, |it| it.id == chunk && it.stripe.is_some())
+        {
+            self.catch_up(chain, deadline).await;
+        }
+        !self.lists(chain, |it| it.id == chunk)
+    }
+
+    /// Whether the copy has the block at `position` in another chunk than `missed` by now.
+    fn lists_another(&self, session: &SessionId, position: u32, missed: ChunkId) -> bool {
+        let listed =
+            self.holdings.with_copy(session, |copy| Some(copy.chunks()[copy.locate(position)?.0].chunk.id));
+        listed.flatten().is_some_and(|it| it != missed)
     }
 
     /// Whether the block at `position` has a holder that may be alive, besides those that are `spent`.
@@ -119,15 +145,17 @@ impl Sessions {
     }
 
     /// It takes nothing but hints from the reply, and so need not wait for the session's lock.
-    pub(super) fn refresh_sources(&self, session: SessionId) -> impl Future<Output = bool> + use<> {
+    ///
+    /// If there is one, it says whether chunks of the copy have been merged.
+    pub(super) fn refresh_sources(&self, session: SessionId) -> impl Future<Output = Option<bool>> + use<> {
         let (me, directory, holdings) = (self.me, self.directory.clone(), self.holdings.clone());
         let (slot, read) =
             (session.slot(), Command::Session(session.clone(), SessionOp::Read { hold: false }));
         let learn = move |reply: Reply| {
-            if let Some(record) = reply.session {
-                holdings.copies.borrow_mut().edit(&session, |copy| copy.learn_sources(me, &record));
-            }
+            let Some(record) = reply.session else { return false };
+            holdings.copies.borrow_mut().edit(&session, |copy| copy.learn_sources(me, &record));
+            holdings.with_copy(&session, |copy| copy.merged_in(me, &record)).flatten().is_some()
         };
-        async move { directory.commit(slot, read, Instant::now() + QUESTION_LIFETIME, learn).await.is_ok() }
+        async move { directory.commit(slot, read, Instant::now() + QUESTION_LIFETIME, learn).await.ok() }
     }
 }

@@ -1,5 +1,6 @@
 //! One node's copy of one session.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -329,13 +330,15 @@ impl<B> SessionCopy<B> {
         self.chunks[index].bytes = bytes;
     }
 
-    /// Takes on the list of `session`, keeping the bytes of the chunks that it still begins with.
+    /// Takes on the list of `session`, keeping the bytes of the chunks that it still lists.
     pub(super) fn adopt(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
         let common = self.common_chunks(session);
-        self.chunks.truncate(common);
+        let (name, later) = (|chunk: ChunkRef| (chunk.id, chunk.stripe), self.chunks.drain(common..));
+        let mut later = BTreeMap::from_iter(later.filter_map(|held| Some((name(held.chunk), held.bytes?))));
         self.chunks.iter_mut().zip(&session.chunks).for_each(|(held, chunk)| held.list(*chunk));
         make_room(&mut self.chunks, session.chunks.len() - common);
-        self.chunks.extend(session.chunks[common..].iter().map(|&chunk| Held { chunk, bytes: None }));
+        let held = |&chunk| Held { chunk, bytes: later.remove(&name(chunk)) };
+        self.chunks.extend(session.chunks[common..].iter().map(held));
         self.len = session.len;
         self.inherited = session.inherited;
         self.incarnation = session.incarnation;
@@ -349,8 +352,11 @@ impl<B> SessionCopy<B> {
 
     /// Catches up with missed notices. It takes on no new blocks, because the directory would not know of that.
     pub(super) fn reconcile(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
-        let common = self.chunks.iter().zip(&session.chunks).take(self.common_chunks(session));
-        self.truncate(common.map(|(held, chunk)| held.chunk.blocks.min(chunk.blocks)).sum());
+        if let Some(blocks) = self.merged_in(me, session) {
+            self.adopt(now, me, as_of, session);
+            return self.truncate(blocks);
+        }
+        self.truncate(self.common_blocks(session));
         for (held, chunk) in
             self.chunks.iter_mut().zip(&session.chunks).filter(|(held, it)| held.chunk.id != it.id)
         {
@@ -359,12 +365,16 @@ impl<B> SessionCopy<B> {
         self.learn_standing(now, me, as_of, session);
     }
 
+    /// How many of its blocks `session` still has, if it lists some of those in other chunks.
+    pub fn merged_in(&self, me: NodeId, session: &Session) -> Option<u32> {
+        let blocks = session.holders.iter().find(|holder| holder.node == me)?.blocks.min(self.len);
+        (self.common_blocks(session) < blocks).then_some(blocks)
+    }
+
     /// A replacement that this node has asked for was applied `as_of` then.
     pub(super) fn replace(&mut self, as_of: Stamp, replacement: &Replacement, bytes: Option<B>) {
-        let &Replacement { index, part, copy, .. } = replacement;
-        let is_part = |held: &&mut Held<B>| (held.chunk.id, held.chunk.blocks) == (part, copy.blocks);
-        if let Some(held) = self.chunks.get_mut(index as usize).filter(is_part) {
-            (*held, self.last_reply) = (Held { chunk: copy, bytes }, as_of);
+        if replacement.apply(&mut self.chunks, |held| held.chunk, Held { chunk: replacement.copy, bytes }) {
+            self.last_reply = as_of;
         }
     }
 
@@ -465,6 +475,11 @@ impl<B> SessionCopy<B> {
         let same = self.chunks.iter().zip(&session.chunks).take_while(is_same).count();
         let next = self.chunks.get(same).zip(session.chunks.get(same));
         same + usize::from(next.is_some_and(|(held, chunk)| held.chunk.shares_original_with(*chunk)))
+    }
+
+    fn common_blocks(&self, session: &Session) -> u32 {
+        let common = self.chunks.iter().zip(&session.chunks).take(self.common_chunks(session));
+        common.map(|(held, chunk)| held.chunk.blocks.min(chunk.blocks)).sum()
     }
 
     fn truncate(&mut self, len: u32) {

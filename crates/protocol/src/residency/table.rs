@@ -395,6 +395,15 @@ impl<P: Payload, T> Table<P, T> {
         self.edit(id, |entry| entry.is_abandoned = true);
     }
 
+    /// The entry `id` is about to take the place of `other`, and so ages as that does, unless it has been used later.
+    pub fn succeed(&mut self, id: EntryId, other: EntryId) {
+        let &Entry { used, origin, uses, is_head, .. } = self.get(other);
+        if used > self.get(id).used {
+            self.unfile(id);
+            self.edit(id, |it| (it.used, it.origin, it.uses, it.is_head) = (used, origin, uses, is_head));
+        }
+    }
+
     /// Takes a reference away, and gives the entry if that was its last.
     pub(super) fn release(&mut self, id: EntryId, class: Class) -> Option<(T, Option<P>)> {
         if self.get(id).references() > 1 {
@@ -592,6 +601,11 @@ impl<P: Payload, T> Entry<P, T> {
     /// How many references it has.
     pub fn references(&self) -> u32 {
         self.references.iter().sum()
+    }
+
+    /// See [`Table::abandon`].
+    pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned
     }
 
     /// Whether it has a reference of `class`.

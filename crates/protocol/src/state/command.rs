@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Tenant};
+use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp, Tenant};
 
 use super::{AttachedTo, KnownChunks, Mark, Origin, Seen, Session, ShardTime, Terms, Uses};
 
@@ -147,7 +147,7 @@ pub enum SessionOp {
     Adopt,
     /// Changes nothing, and lists nothing. Its verdict is that of [`super::ShardState::keeps`].
     Keeps(Terms),
-    /// Lists a copy in place of a part of a chunk. The blocks stay the same, so any node may ask, and it is no use.
+    /// Lists a copy in place of a part of a chunk, or of several small ones. The blocks stay the same, so any node may ask, and it is no use.
     Replace(Box<Replacement>),
     /// As `Open`. The reply leaves these chunks out if the session begins with them: see [`Reply::restore`].
     ///
@@ -184,14 +184,30 @@ pub struct Retaining {
 /// See [`SessionOp::Replace`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replacement {
-    /// The epoch in which the part was seen. A later home may be fetching it.
+    /// The epoch in which the originals were seen. A later home may be fetching them.
     pub epoch: Stamp,
-    /// Its place among the session's chunks.
+    /// The place of the first among the session's chunks.
     pub index: u32,
-    /// The chunk of which it is a part.
-    pub part: ChunkId,
-    /// It has exactly the blocks that the part uses.
+    /// As they are listed.
+    pub originals: Vec<ChunkRef>,
+    /// It has exactly the blocks that they use.
     pub copy: ChunkRef,
+}
+
+impl Replacement {
+    /// Puts `copy` in the place of the originals. Returns false if `list` does not have them there.
+    pub(crate) fn apply<T>(&self, list: &mut Vec<T>, chunk: impl Fn(&T) -> ChunkRef, copy: T) -> bool {
+        let places = self.index as usize..self.index as usize + self.originals.len();
+        let blocks: u64 = self.originals.iter().map(|it| u64::from(it.blocks)).sum();
+        let is_there = |listed: &[T]| listed.iter().map(chunk).eq(self.originals.iter().copied());
+        let fits =
+            blocks > 0 && blocks == self.copy.blocks.into() && list.get(places.clone()).is_some_and(is_there);
+        if fits {
+            list.splice(places, [copy]);
+            list.shrink_to_fit();
+        }
+        fits
+    }
 }
 
 impl SessionOp {

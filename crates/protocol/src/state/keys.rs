@@ -1,6 +1,7 @@
 //! The keys by which a shard's records are found, from which their owner derives the index of keys.
 //!
 //! A record is *marked* at the first key of each chunk that it lists, and at the further keys that its writers have named.
+//! Chunks that are merged keep their marks, so whatever led to one of them leads into the merged chunk.
 //! The marks are kept beside the records, so that no reply carries them. They only lead a search to a record: whoever
 //! fetches a chunk compares its keys.
 

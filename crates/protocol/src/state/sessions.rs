@@ -253,15 +253,16 @@ impl Edit<'_> {
         Verdict::Applied
     }
 
-    fn replace(&mut self, &Replacement { epoch, index, part, copy }: &Replacement) -> Verdict {
+    fn replace(&mut self, replacement: &Replacement) -> Verdict {
         let (session, from) = (&mut *self.session, self.from);
         // The owner comes only to an idle record, whose move may never end.
-        if session.epoch != epoch || from == session.home && session.moving.is_some_and(|it| it.frozen) {
+        if session.epoch != replacement.epoch
+            || from == session.home && session.moving.is_some_and(|it| it.frozen)
+        {
             return Verdict::Superseded;
         }
-        match session.chunks.get_mut(index as usize) {
-            Some(listed) if (listed.id, listed.blocks) == (part, copy.blocks) => *listed = copy,
-            _ => return Verdict::Conflict,
+        if !replacement.apply(&mut session.chunks, |it| *it, replacement.copy) {
+            return Verdict::Conflict;
         }
         if from != session.home {
             (self.notify)(session.home, Change::Replaced);

@@ -199,12 +199,14 @@ fn a_truncate_may_end_inside_a_chunk_but_no_append_may_leave_a_gap_or_overflow()
 fn only_the_part_that_was_seen_is_replaced_and_that_is_no_truncate() {
     let part = chunk(1, 3).front(2);
     let (mut shard, epoch) = Shard::with_session(&[part, chunk(2, 3)]);
-    let seen = Replacement { epoch, index: 0, part: part.id, copy: chunk(3, 2).replacing(part) };
+    let seen = Replacement { epoch, index: 0, originals: vec![part], copy: chunk(3, 2).replacing(part) };
     let others = [
-        Replacement { epoch: Stamp::default(), ..seen },
-        Replacement { index: 1, ..seen },
-        Replacement { index: 2, ..seen },
-        Replacement { copy: chunk(3, 1), ..seen },
+        Replacement { epoch: Stamp::default(), ..seen.clone() },
+        Replacement { index: 1, ..seen.clone() },
+        Replacement { index: 2, ..seen.clone() },
+        Replacement { copy: chunk(3, 1), ..seen.clone() },
+        Replacement { originals: vec![part, chunk(2, 2)], copy: chunk(3, 4), ..seen.clone() },
+        Replacement { originals: Vec::new(), copy: chunk(3, 0), ..seen.clone() },
     ];
     for (id, other) in (1..).zip(others) {
         assert_ne!(shard.ask(B, id, SessionOp::Replace(other.into())).verdict, Verdict::Applied);

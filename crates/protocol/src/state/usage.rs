@@ -36,6 +36,8 @@ pub struct Seen {
     /// It changes with each open and each move.
     pub epoch: Stamp,
     used: ShardTime,
+    /// How many it lists. The drives deny having those that have been merged since.
+    chunks: usize,
     /// Those that have denied having any of it. A lifetime ends whoever has a copy.
     holders: Option<Vec<Holder>>,
 }
@@ -67,7 +69,7 @@ impl Seen {
 
     /// For a record whose lifetime has ended.
     pub fn unused(record: &Session) -> Self {
-        Self { epoch: record.epoch, used: record.used, holders: None }
+        Self { epoch: record.epoch, used: record.used, chunks: record.chunks.len(), holders: None }
     }
 
     /// For a record of which nothing is left.
@@ -76,7 +78,7 @@ impl Seen {
     }
 
     pub(super) fn holds_for(&self, record: &Session) -> bool {
-        (self.epoch, self.used) == (record.epoch, record.used)
+        (self.epoch, self.used, self.chunks) == (record.epoch, record.used, record.chunks.len())
             && self.holders.as_ref().is_none_or(|holders| *holders == record.holders)
     }
 }

@@ -12,7 +12,7 @@ mod load;
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
 use rand::{random_bool, random_range};
@@ -26,6 +26,8 @@ const AGENTS: usize = 3;
 const ROUNDS: usize = 4;
 /// Enough for a silent host to be given up, and for its fragments to be made again.
 const REPAIR_S: u64 = 75;
+const MIN_IDLE: Duration = Duration::from_millis(100);
+const MAX_IDLE: Duration = Duration::from_secs(30);
 
 /// What the load, the faults and the audit share.
 struct Stage {
@@ -51,6 +53,8 @@ pub async fn endure() -> Result<()> {
     if hosts > 3 && random_bool(0.4) {
         shape = shape.arg(&format!("--max-owners={}", random_range(3..hosts)));
     }
+    // Short ones merge among the calls and faults, and long ones during the rest.
+    shape = shape.arg(&format!("--merge-after={}ms", a_while(MIN_IDLE, MAX_IDLE).as_millis()));
     eprintln!("{shape:?}");
     let (sim, calls) = (Sim::start(shape).await, broadcast::Sender::new(1));
     let stage =
@@ -64,6 +68,7 @@ pub async fn endure() -> Result<()> {
 
 async fn rounds(stage: &Stage) -> Result<()> {
     let mut agents = Vec::from_iter((0..AGENTS).map(Agent::new));
+    let mut merged_bytes = 0;
     for round in 0..ROUNDS {
         eprintln!("round {round}");
         stage.is_loading.set(true);
@@ -78,11 +83,15 @@ async fn rounds(stage: &Stage) -> Result<()> {
         tokio::try_join!(faults, try_join_all(agents.iter_mut().map(|agent| agent.work(stage))))?;
         stage.sim.rest(REPAIR_S).await;
         stage.ledger.is_troubled.set(false);
+        for host in stage.sim.running() {
+            merged_bytes += stage.sim.client(host).status().await.map_or(0, |it| it.disk.merged_bytes);
+        }
         // An audit's own reads may mend what is wrong, so some rounds leave it for the next fault.
         if round + 1 == ROUNDS || stage.broken.get().is_some() || random_bool(0.6) {
             audit::audit(stage, &agents).await.with_context(|| format!("the audit of round {round}"))?;
         }
     }
+    ensure!(merged_bytes > 0, "no chunks were merged");
     audit::end_everything(stage, &mut agents).await
 }
 

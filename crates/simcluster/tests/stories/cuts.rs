@@ -145,7 +145,7 @@ fn blocks_that_are_cut_off_leave_the_drives_although_their_session_never_rests_o
 }
 
 /// A session of sixteen blocks on the drives, at home on host 0. The owner of its shard, which comes last, has none of them.
-async fn written_apart_from_its_owner(sim: &Sim) -> Result<(String, Session, usize)> {
+pub(crate) async fn written_apart_from_its_owner(sim: &Sim) -> Result<(String, Session, usize)> {
     for first in (0..10_000).step_by(100) {
         let name = format!("agent-{first}");
         let (session, owner) = (sim.cache(0).open(&name).await?, sim.owner_of(&name, 0).await?);

@@ -25,6 +25,7 @@ mod keys;
 mod loads;
 mod long_sessions;
 mod marks;
+mod merges;
 mod moving;
 mod outages;
 mod overlaps;

@@ -38,8 +38,9 @@ async fn messages_a_turn(sim: &Sim, new: u64) -> Result<u64> {
             cache.put((end..end + new).map(|it| block(it, 24)).collect()).await.unwrap();
         };
         let work = sim.work_during(turn).await;
-        let is_counted =
-            |kind: &str| kind == "Prefixes" || kind.starts_with("Directory") && !kind.contains("Beat");
+        // The leases of 24 hosts are renewed meanwhile, now and then.
+        let is_lease = |kind: &str| kind.contains("Beat") || kind == "Directory::Renewed";
+        let is_counted = |kind: &str| kind == "Prefixes" || kind.starts_with("Directory") && !is_lease(kind);
         messages += work.sent.iter().filter(|it| is_counted(it.0)).map(|it| it.1.messages).sum::<u64>();
         end += new;
     }

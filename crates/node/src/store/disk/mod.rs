@@ -107,6 +107,7 @@ pub(crate) struct Disks {
     /// A quota of memory allows this many times as much on the drives.
     quota_factor: f64,
     is_closing: Cell<bool>,
+    merged_bytes: Cell<u64>,
     /// No directory that the cache has left is known to have a file of it.
     has_cleared_former: Cell<bool>,
     history: DirHistory,
@@ -176,6 +177,7 @@ impl Disks {
             has_parity: layout.has_parity(),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             is_closing: Cell::new(false),
+            merged_bytes: Cell::new(0),
             has_cleared_former: Cell::new(false),
             history: DirHistory {
                 list: config.data_dir.join("cache-dirs"),
@@ -321,7 +323,7 @@ impl Disks {
         reference: Reference,
         is_repeat: bool,
     ) -> bool {
-        let claim = Claim { replaces: Some(original.id), ..Claim::of(RecordKey::of(&reference.session)) };
+        let claim = claim_in_place_of(original, &reference);
         let is_there = async || {
             self.writer.until(|| !self.writer.is_queued(copy.id)).await;
             let found = self.locator.find(&[copy, original], Goal::Whole, Scope::Claiming(claim)).await;
@@ -347,6 +349,26 @@ impl Disks {
         }
         self.writer.hurry(copy.id).await;
         is_there().await
+    }
+
+    /// See [`Writer::has_slack_for`].
+    pub(crate) fn has_slack_for(&self, stripe: Option<Stripe>) -> bool {
+        self.is_writer() && stripe.is_some_and(|it| self.writer.has_slack_for(it))
+    }
+
+    /// As [`Self::secure`], for a merged chunk. It takes only slack, and succeeds only with all of its parity.
+    pub(crate) async fn secure_merged(
+        &self,
+        copy: ChunkRef,
+        original: ChunkRef,
+        reference: Reference,
+    ) -> bool {
+        let claim = Claim { is_merge: true, ..claim_in_place_of(original, &reference) };
+        if !self.has_slack_for(copy.stripe) || !self.writer.admit(copy.bytes.into(), copy.stripe) {
+            return false;
+        }
+        self.merged_bytes.update(|bytes| bytes + u64::from(copy.bytes));
+        self.writer.write_now(copy, reference, claim).await
     }
 
     /// `session` has been pinned, and lists `chunks`. Their holders would otherwise hear of that only with their next marks.
@@ -538,6 +560,7 @@ impl Disks {
             queued_bytes: self.writer.queued_bytes(),
             unwritten_bytes: self.writer.unwritten_bytes(),
             restored_bytes: self.reader.restored_bytes(),
+            merged_bytes: self.merged_bytes.get(),
             errors: usage.errors,
             failed_drives: usage.failed_drives,
             slow_drives: usage.slow_drives,
@@ -697,4 +720,8 @@ impl Disks {
 /// Those of `chunks` that have a stripe, each with its reference. The first of all is at position `at`.
 fn striped(session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) -> Vec<(ChunkRef, Reference)> {
     Reference::to_each(session, stamp, at, chunks).filter(|(chunk, _)| chunk.stripe.is_some()).collect()
+}
+
+fn claim_in_place_of(original: ChunkRef, reference: &Reference) -> Claim {
+    Claim { replaces: Some(original.id), ..Claim::of(RecordKey::of(&reference.session)) }
 }

@@ -158,6 +158,19 @@ impl Writer {
         is_afforded
     }
 
+    /// Whether a write that nobody needs would reach every holder of `stripe`, and be in the way of no other.
+    pub(super) fn has_slack_for(&self, stripe: Stripe) -> bool {
+        let is_busy = |it: &WriteQueue<_>| it.is_urgent() || it.is_full(self.clock.now());
+        !self.is_flushing()
+            && !is_busy(&self.queue.borrow())
+            && self.end_bytes(Some(stripe)) == 0
+            && self.places(stripe).is_some_and(|(_, places)| self.are_all_holders(&places, stripe))
+    }
+
+    fn are_all_holders(&self, places: &[Place], stripe: Stripe) -> bool {
+        places.iter().map(|(node, _)| &node.key).eq(&self.groups.of(stripe).holders)
+    }
+
     /// See [`WriteBudget::end_bytes`].
     pub(super) fn end_bytes(&self, stripe: Option<Stripe>) -> u64 {
         self.budget_for(stripe).end_bytes(self.clock.now())
@@ -458,8 +471,7 @@ impl Writer {
                 .borrow_mut()
                 .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }
-        let group = self.groups.of(stripe);
-        let is_whole = count == places.len() && places.iter().map(|(node, _)| &node.key).eq(&group.holders);
+        let is_whole = count == places.len() && self.are_all_holders(&places, stripe);
         if is_whole { Outcome::Whole } else { Outcome::Written }
     }
 

@@ -218,6 +218,12 @@ impl Memory {
         self.mark_read(entries.into_iter());
     }
 
+    /// `copy` is to be evicted when the most recently used of `originals` would have been.
+    pub(crate) fn succeed(&self, copy: &Cached, originals: &[ChunkRef]) {
+        let (known, table) = (self.entries.borrow(), &mut self.residency.borrow_mut().table);
+        originals.iter().filter_map(|it| known.get(&it.id)).for_each(|it| table.succeed(copy.entry, *it));
+    }
+
     /// A chain on another node has inherited these chunks.
     pub(crate) fn note_duplicates(&self, chunks: &[ChunkId]) {
         let (known, mut residency) = (self.entries.borrow(), self.residency.borrow_mut());
@@ -300,6 +306,13 @@ impl Cached {
     pub(crate) fn is_sole_user(&self) -> bool {
         let residency = self.memory.residency.borrow();
         !self.is_shared() && residency.table.get(self.entry).payload().is_some_and(|it| !it.is_pinned())
+    }
+
+    /// The same, if it is on the drives too, and no chain elsewhere is known to have inherited it.
+    pub(crate) fn may_be_merged(&self) -> bool {
+        let residency = self.memory.residency.borrow();
+        let entry = residency.table.get(self.entry);
+        self.has_stripe && !entry.tag.is_unconfirmed && !entry.is_abandoned() && self.is_sole_user()
     }
 
     /// Whether it is an only copy that counts for `session`, since that has used it last.

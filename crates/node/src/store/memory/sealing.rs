@@ -43,29 +43,35 @@ impl Memory {
         }
     }
 
-    /// A chunk of the first `blocks` blocks of `chunk`. It fails if that has rotted, which is then quarantined.
+    /// A chunk of the first `blocks` blocks of `chunks`. It fails if one has rotted, which is then quarantined.
     pub(crate) async fn copy_front(
         self: &Rc<Self>,
-        chunk: &Chunk,
+        chunks: Vec<Chunk>,
         blocks: usize,
         namespace: &Namespace,
         need: Need<'_>,
     ) -> Result<Chunk> {
-        let (infos, source) = (&chunk.infos()[..blocks], chunk.clone());
+        let infos = Vec::from_iter(chunks.iter().flat_map(Chunk::infos).take(blocks));
         let lens = Vec::from_iter(infos.iter().map(|block| block.len));
         let bytes: u32 = lens.iter().sum();
         let _allowance = self.allow(namespace, bytes.into(), &need).await?;
         let mut draft = self.reserve(&lens, need).await?;
+        let read_bytes = chunks.iter().map(Chunk::bytes).sum();
         let copy = move || {
-            draft.copy_from(&source, 0..blocks);
-            (draft, source.verify())
+            let mut filled = draft.take_front(0);
+            for chunk in &chunks {
+                let mut next = draft.take_front(chunk.len().min(draft.len()));
+                next.copy_from(chunk, 0..next.len());
+                filled.append(next);
+            }
+            (filled, chunks.iter().find(|it| !it.verify()).map(Chunk::id))
         };
-        let (draft, is_sound) = reading(chunk.bytes(), copy).await?;
-        if !is_sound {
-            self.note_damaged(chunk.id());
+        let (draft, rotten) = reading(read_bytes, copy).await?;
+        if let Some(chunk) = rotten {
+            self.note_damaged(chunk);
             return Err(Error::Miss("the chunk has rotted".into()));
         }
-        self.seal(draft, namespace, infos).await
+        self.seal(draft, namespace, &infos).await
     }
 
     /// As [`Chunk::verify`], for one chunk at a time.

@@ -41,8 +41,8 @@ pub struct Inventory {
     doubts: BTreeMap<Fingerprint, Doubt>,
     claimants: Claimants,
     parts: Parts,
-    /// The chunks that a record may yet list [in place of another](Claim::replaces), with that one and the time of the claim.
-    copies: BTreeMap<(Fingerprint, RecordKey), (Fingerprint, Time)>,
+    /// The chunks that a record may yet list [in place of another](Claim::replaces), with that one, the time of the claim and whether it is a merge's.
+    copies: BTreeMap<(Fingerprint, RecordKey), (Fingerprint, Time, bool)>,
     /// Each with the size of its fragments. An empty place is used again.
     namespaces: Vec<(Namespace, u64)>,
     stripes: BTreeMap<Stripe, Tally>,
@@ -100,8 +100,10 @@ pub struct Stored {
 pub struct Claim {
     /// The record. It was committed before this was sent.
     pub record: RecordKey,
-    /// It does not list the chunks yet, but may in place of this one. So the claim holds for as long as it lists that.
+    /// It does not list the chunks yet, but may in place of this one. So the claim holds for as long as it lists that,
     pub replaces: Option<ChunkId>,
+    /// or for [`Self::MERGE_TIME`] at most. Only its home would finish a merge, and that may have died.
+    pub is_merge: bool,
     /// It is pinned.
     pub is_pinned: bool,
     /// Since the chunks were last used, if a holder only passes them on. Otherwise this is a use.
@@ -195,7 +197,9 @@ impl Inventory {
             if self.of_chunk(chunk).next().is_none() || claim.replaces == Some(chunk) {
                 continue;
             }
-            self.copies.extend(claim.replaces.map(|it| ((chunk.into(), claim.record), (it.into(), now))));
+            self.copies.extend(
+                claim.replaces.map(|it| ((chunk.into(), claim.record), (it.into(), now, claim.is_merge))),
+            );
             self.note_if_missed(chunk.into());
             if claim.idle.is_none() {
                 self.touched.insert(chunk, claim.record);
@@ -516,10 +520,11 @@ impl Inventory {
         after: Option<Fingerprint>,
     ) -> Option<Fingerprint> {
         if after.is_none() {
-            self.copies.retain(|(_, record), (original, at)| {
+            self.copies.retain(|(_, record), (original, at, is_merge)| {
                 *at >= census.as_of
                     || census.is_silent(Span::of(*record))
-                    || self.mirror.records.get(record).is_some_and(|it| it.chunks.contains(original))
+                    || (!*is_merge || now.since(*at) < Claim::MERGE_TIME)
+                        && self.mirror.records.get(record).is_some_and(|it| it.chunks.contains(original))
             });
         }
         let doubts = self.doubts.range((after.map_or(Unbounded, Excluded), Unbounded)).take(CHUNKS_AT_ONCE);
@@ -672,9 +677,12 @@ impl Claim {
     /// As [`Self::idle`], it leaves it to the record's mark to say when the chunks were last used.
     pub const NO_USE: Duration = Duration::from_secs(u32::MAX as u64);
 
+    /// A merged chunk that is not listed after this long has been given up.
+    pub const MERGE_TIME: Duration = Duration::from_secs(300);
+
     /// That of a use of an unpinned record.
     pub fn of(record: RecordKey) -> Self {
-        Self { record, replaces: None, is_pinned: false, idle: None }
+        Self { record, replaces: None, is_merge: false, is_pinned: false, idle: None }
     }
 }
 

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | A fragment is erased once two censuses in a row have not found its chunk | a chunk that changes shards during one, by a fork and a free |
 //! | A write or a fork is a [`Claim`], which keeps the chunk until its own shard has answered a later census | a chunk that does so during both, and answers that are older than the write |
-//! | A copy's claim lasts while the record lists its original | a replacement that is committed late |
+//! | A copy's claim lasts while the record lists its original, and a merge's five minutes at most | a replacement that is committed late |
 //! | A census counts only the states that a backup has confirmed since it began | a deposed owner |
 //! | A silent shard holds up an erasure only for a while, unless the holder has not heard all shards since its start | a dead shard |
 //! | A chunk that no record lists whole is erased after a while | a part that cannot be copied |
