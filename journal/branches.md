@@ -15,14 +15,24 @@ None of the options was timed. They were judged by what they write and commit.
 The limit is the chains' own: at most one dropped block for four that stay. It counts the new blocks too. So a short side request that came first gives the list up to the conversation, once.
 
 The node decides, since only it knows which blocks are a hybrid's state or were lost, and it answers all ranks alike. It refuses before it takes the payload, and the turn then puts.
-The old tail becomes a chain by listing the same chunks, so nothing is copied or written.
+The old tail becomes a chain by listing the same chunks. Only the part of a chunk is copied and written again.
 
 ## What failed on the way
 
 An independent tester (a model) found two faults in the first build.
 
 - A home that had missed a free attached the freed tail to the name's next session. The chain now names the epoch that listed its chunks.
-- Nothing was kept from the first part of a chunk on, so a second rewind lost the first one's blocks. A part is now copied, and stays in memory only.
+- Nothing was kept from the first part of a chunk on, so a second rewind lost the first one's blocks. A part is now copied.
+
+A second look found three more, all without a fault.
+
+- "Neither here nor on its way" was taken for lost. So a sub-agent with a fetch limit erased its parent's conversation.
+- The branch had no holder but the new home, and the append told the old one to drop what had not been fetched yet.
+- The branch listed the whole chunk in which the rewind fell. After a truncate its front was still served, and adopted again.
+
+One rule replaces the first two: a tail makes way only from this host's memory, and counts as lost only if no holder and no drive can describe it. Otherwise the new blocks are the branch.
+For the third, the chunk's back is copied. Keeping that copy in memory only would save the wear of writing dropped reasoning twice, but an eviction would then cut the branch off at its first block. So it is written. That wear is not measured.
+An anchor would have cost no copy, but the next rewind is a truncate too, and would have removed the branch.
 
 ## What it costs, and what is not built
 

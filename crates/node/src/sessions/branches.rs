@@ -6,11 +6,10 @@
 use tensorkeel_core::engine::Handle;
 use tensorkeel_core::{Error, KeyId, Result, SessionId};
 use tensorkeel_protocol::chains::is_short_rewind;
-use tensorkeel_protocol::state::{AttachedTo, Command, NewChain, SessionOp, Terms};
+use tensorkeel_protocol::state::{AttachedTo, NewChain, Terms};
 use tokio::time::Instant;
 
-use super::holdings::resident;
-use super::marks::marks_of;
+use super::holdings::{Tiers, is_in_memory, want};
 use super::{Sessions, halfway_to};
 use crate::store::Need;
 
@@ -18,7 +17,8 @@ impl Sessions {
     /// Before the blocks from `at` to `end` replace what `session` has there, makes that a branch.
     ///
     /// It is a conflict if that is much, and the new blocks are then the branch. Otherwise two long conversations would
-    /// take turns in the list, and be written to the drives each time.
+    /// take turns in the list, and be written to the drives each time. So it is if some of it has yet to come here, since
+    /// its holders would drop it with the append.
     pub(super) async fn make_way(
         &self,
         session: &SessionId,
@@ -31,43 +31,51 @@ impl Sessions {
             let (index, within) = copy.locate(at)?;
             let tail = &copy.chunks()[index..];
             let blocks: u32 = tail.iter().filter(|it| !it.chunk.is_state).map(|it| it.chunk.blocks).sum();
-            // The next turn of a hybrid replaces its state, and one that has missed blocks stores them again.
-            let dropped =
-                blocks.checked_sub(within).filter(|it| *it > 0 && self.holdings.may_have(&tail[0]))?;
-            Some((dropped, within, Vec::from_iter(tail.iter().map(|held| (held.chunk, resident(held))))))
+            // The next turn of a hybrid replaces its state.
+            let dropped = blocks.checked_sub(within).filter(|it| *it > 0)?;
+            let here = Vec::from_iter(tail.iter().take_while(|it| is_in_memory(it)).map(|it| it.chunk));
+            let position = at - within + here.iter().map(|it| it.blocks).sum::<u32>();
+            let absent = tail.get(here.len()).map(|held| want(copy, held.chunk, position, Tiers::All));
+            Some((dropped, within as usize, here, absent))
         });
-        let Some((dropped, within, tail)) = tail.flatten() else { return Ok(()) };
-        if !is_short_rewind(dropped, end) {
-            return Err(Error::Conflict(format!("{session} has another conversation from position {at} on")));
+        let Some((dropped, within, mut here, absent)) = tail.flatten() else { return Ok(()) };
+        let conflict =
+            || Error::Conflict(format!("{session} has another conversation from position {at} on"));
+        let (memory, until) = (self.holdings.store.memory(), halfway_to(deadline));
+        if !here.is_empty() && !is_short_rewind(dropped, end) {
+            return Err(conflict());
         }
-        let (memory, until, mut kept) = (self.holdings.store.memory(), halfway_to(deadline), Vec::new());
-        for (listed, bytes) in tail {
-            if !listed.cut.is_part() {
-                kept.push((listed, bytes));
-            } else if let Some(whole) = bytes {
-                // A chain would serve the rest of the chunk too, which may have been truncated or freed.
-                let need = Need::of_call(Some(session), until);
-                let copy =
-                    memory.copy_front(vec![whole], listed.blocks as usize, &session.namespace, need).await;
-                kept.extend(copy.ok().map(|copy| (copy.whole(), Some(copy))));
+        // Only what is lost may go: a turn that has missed it stores it again.
+        if let Some(absent) = absent
+            && (self.holdings.store.may_have(absent.chunk.id, absent.chunk.bytes)
+                || self.describe(session, absent).await.is_some())
+        {
+            return Err(conflict());
+        }
+
+        // A chain serves whole chunks, and the rest of one may be truncated or freed. So a part is copied, to a chain of its own.
+        let (mut chains, mut first) = (Vec::new(), within);
+        while !here.is_empty() {
+            let whole = here.iter().take_while(|it| first == 0 && !it.cut.is_part()).count();
+            if whole > 0 {
+                chains.push((Vec::from_iter(here.drain(..whole)), None));
+                continue;
             }
+            let part = here.remove(0);
+            let (source, need) =
+                (memory.kept(part.id).ok_or_else(conflict)?, Need::of_call(Some(session), until));
+            let blocks = std::mem::take(&mut first)..part.blocks as usize;
+            let copy = memory.copy_blocks(vec![source], blocks, &session.namespace, need).await;
+            chains.push((Vec::new(), Some(copy.map_err(|_| conflict())?)));
         }
-        let (chunks, here): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
-        if chunks.is_empty() {
-            return Ok(());
+        for (chunks, copy) in chains {
+            let chain = SessionId::chain(&session.namespace, KeyId::in_slot(session.slot(), rand::random()));
+            let terms = Terms { since: handle.incarnation, anchor: None };
+            let attached_to = Some(AttachedTo { session: session.clone(), terms });
+            let new = NewChain { chunks, attached_to, listed_in: Some(handle.epoch), ..NewChain::default() };
+            // The append goes to the same shard, and so tells its caller of any trouble.
+            drop(self.create_chain(&chain, new, copy.as_slice(), false, until).await);
         }
-        let first = Vec::from_iter(here.iter().map_while(Clone::clone));
-        let marks = marks_of(&session.namespace, 0, &first, |position| position == within);
-        let chain = SessionId::chain(&session.namespace, KeyId::in_slot(session.slot(), rand::random()));
-        let terms = Terms { since: handle.incarnation, anchor: None };
-        let attached_to = Some(AttachedTo { session: session.clone(), terms });
-        let new = NewChain { chunks, attached_to, listed_in: Some(handle.epoch), ..NewChain::default() };
-        let op = SessionOp::CreateChain(Box::new(new));
-        let command = Command::Keyed(chain.clone(), op.clone(), marks);
-        let lock = self.lock(&chain, deadline).await?;
-        // The append goes to the same shard, and so tells its caller of any trouble.
-        drop(self.commit_as(lock, command, op, Vec::new(), None, until).await);
-        here.iter().flatten().for_each(|chunk| memory.admit(chunk));
         Ok(())
     }
 }

@@ -145,7 +145,7 @@ impl Sessions {
         let began = Instant::now();
         let until = began + STEP_TIME;
         let need = Need::of_call(Some(session), until);
-        let copying = memory.copy_front(vec![original], part.blocks as usize, &session.namespace, need);
+        let copying = memory.copy_blocks(vec![original], 0..part.blocks as usize, &session.namespace, need);
         let chunk = timeout_at(until, copying).await.ok()?.ok()?;
         let copy = chunk.whole().replacing(part);
         let _kept = memory.refer(&Arc::new(session.clone()), copy, Class::Unwritten);

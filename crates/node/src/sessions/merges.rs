@@ -142,7 +142,7 @@ impl Sessions {
 
         let need = Need { is_copy: true, session: Some(session), deadline: Some(until), ..Need::default() };
         let blocks = chunks.iter().map(Chunk::len).sum();
-        let chunk = timeout_at(until, memory.copy_front(chunks, blocks, &session.namespace, need))
+        let chunk = timeout_at(until, memory.copy_blocks(chunks, 0..blocks, &session.namespace, need))
             .await
             .ok()?
             .ok()?;

@@ -1,16 +1,17 @@
 //! A session's blocks as they arrive, and how many of them an engine can expect to use.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tensorkeel_core::engine::{Certainty, Handle, View};
-use tensorkeel_core::{ChunkRef, Key, KeyHash, Result, SessionId};
+use tensorkeel_core::{BlockInfo, ChunkRef, Key, KeyHash, Result, SessionId};
 use tensorkeel_memory::Chunk;
 use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::{Tiers, resident, want};
 use crate::engines::{Engine, Feed, Missed};
-use crate::store::Purpose;
+use crate::store::{Purpose, Want};
 
 /// What has been pushed to a feed. A later attempt begins at the start again, and with the copy as it is by then.
 struct Pushed {
@@ -74,17 +75,21 @@ impl Sessions {
         let matching = match here {
             Some(chunk) => keys.zip(chunk.keys_from(0)).take_while(equal).count(),
             None => {
-                let (store, chunk) = (&self.holdings.store, want.chunk.id);
-                let mut blocks = store.describe(&[want]).await.pop().flatten();
-                if blocks.is_none() && self.find_further_source(session, &[chunk]).await {
-                    blocks =
-                        store.describe(&self.locate(session, |_, it| it.id == chunk)).await.pop().flatten();
-                }
-                let blocks = blocks.unwrap_or_default();
+                let blocks = self.describe(session, want).await.unwrap_or_default();
                 keys.zip(blocks.iter().map(|block| block.key.as_bytes())).take_while(equal).count()
             }
         };
         position + matching as u32
+    }
+
+    /// The blocks of a chunk of `session`, if it could be fetched now.
+    pub(super) async fn describe(&self, session: &SessionId, want: Want) -> Option<Arc<[BlockInfo]>> {
+        let (store, chunk) = (&self.holdings.store, want.chunk.id);
+        let blocks = store.describe(&[want]).await.pop().flatten();
+        if blocks.is_some() || !self.find_further_source(session, &[chunk]).await {
+            return blocks;
+        }
+        store.describe(&self.locate(session, |_, it| it.id == chunk)).await.pop().flatten()
     }
 }
 

@@ -1,9 +1,10 @@
 //! Several conversations under one session's name.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::{Key, Turn};
+use tensorkeel_client::{FetchLimit, Key, Turn};
 use tensorkeel_simcluster::{Shape, Sim, blocks, key, story};
 
 fn keys(parts: &[Range<u64>]) -> Vec<Key> {
@@ -102,7 +103,7 @@ fn a_home_that_has_missed_a_free_or_a_truncate_keeps_none_of_those_blocks_as_a_b
         sim.eventually(async || Ok(sim.cache(1).open("agent").await?.truncate(0).await?)).await?;
 
         let heal = async {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
             sim.heal();
         };
         drop(tokio::join!(turn.append(40, blocks(100..104)), heal));
@@ -131,6 +132,62 @@ fn a_rewind_keeps_the_blocks_on_both_sides_of_an_earlier_cut_and_none_that_it_tr
             assert_eq!(turn.resolve(&keys(&[0..95, 200..205])[..]).await?.len(), 100);
             assert_eq!(turn.resolve(&keys(&[0..50, 50..100])[..]).await?.len(), 95);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_truncate_after_a_rewind_removes_all_that_the_session_lists_and_the_branch_is_on_the_drives() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+        finish(&begin(&sim, 0).await?, &[0..98, 300..302]).await?;
+        sim.rest(10).await;
+        sim.flush_memory().await?;
+        assert_eq!(begin(&sim, 1).await?.resolve(&keys(&[0..50, 50..100])[..]).await?.len(), 100);
+
+        sim.cache(0).open("agent").await?.truncate(10).await?;
+        sim.rest(2).await;
+
+        for host in 0..4 {
+            assert_eq!(sim.cache(host).resolve(keys(&[0..50, 50..100])).await?.len(), 10);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_that_has_not_waited_for_the_session_s_blocks_erases_none() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
+        let nothing = FetchLimit { max: Duration::ZERO, base: Duration::ZERO, per_block: Duration::ZERO };
+        finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+
+        for (host, at) in [(1, 0), (2, 90)] {
+            let turn = sim.cache(host).with_fetch_limit(Some(nothing)).turn("agent").await?.branching();
+            let first = 1000 * host as u64;
+            turn.append(at, blocks(first..first + 3)).await?;
+            sim.rest(2).await;
+        }
+
+        assert_eq!(begin(&sim, 0).await?.resolve(&keys(&[0..50, 50..100])[..]).await?.len(), 100);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_replaces_blocks_that_are_lost() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+        sim.kill(0);
+        sim.rest(5).await;
+
+        let turn = begin(&sim, 1).await?;
+        assert_eq!(finish(&turn, &[0..100, 100..110]).await?, 0);
+
+        assert!(!turn.has_branched());
+        assert_eq!(sim.cache(2).read("agent").await?.len(), 110);
         Ok(())
     });
 }

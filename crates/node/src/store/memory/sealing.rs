@@ -3,6 +3,7 @@
 //! A chunk is named by versions that its engine has computed. So a resident chunk of the same name may have rotted,
 //! and either engine may have lied. Neither is found out unless the two are compared.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
@@ -43,26 +44,27 @@ impl Memory {
         }
     }
 
-    /// A chunk of the first `blocks` blocks of `chunks`. It fails if one has rotted, which is then quarantined.
-    pub(crate) async fn copy_front(
+    /// A chunk of these `blocks` of `chunks`, which begin in the first. It fails if one has rotted, which is then quarantined.
+    pub(crate) async fn copy_blocks(
         self: &Rc<Self>,
         chunks: Vec<Chunk>,
-        blocks: usize,
+        blocks: Range<usize>,
         namespace: &Namespace,
         need: Need<'_>,
     ) -> Result<Chunk> {
-        let infos = Vec::from_iter(chunks.iter().flat_map(Chunk::infos).take(blocks));
+        let infos = Vec::from_iter(chunks.iter().flat_map(Chunk::infos).take(blocks.end).skip(blocks.start));
         let lens = Vec::from_iter(infos.iter().map(|block| block.len));
         let bytes: u32 = lens.iter().sum();
         let _allowance = self.allow(namespace, bytes.into(), &need).await?;
         let mut draft = self.reserve(&lens, need).await?;
         let read_bytes = chunks.iter().map(Chunk::bytes).sum();
         let copy = move || {
-            let mut filled = draft.take_front(0);
+            let (mut filled, mut first) = (draft.take_front(0), blocks.start);
             for chunk in &chunks {
-                let mut next = draft.take_front(chunk.len().min(draft.len()));
-                next.copy_from(chunk, 0..next.len());
+                let mut next = draft.take_front((chunk.len() - first).min(draft.len()));
+                next.copy_from(chunk, first..first + next.len());
                 filled.append(next);
+                first = 0;
             }
             (filled, chunks.iter().find(|it| !it.verify()).map(Chunk::id))
         };
