@@ -40,7 +40,7 @@ These are from a first form of `stories/outages.rs`, in virtual time: 16 hosts, 
 ## What is left
 
 - Turns in the first two seconds still wait up to a second. An owner that no other owner calls is not reported.
-- The open requests are repeated every 0.6 s, and helpers are still sought for the dead. [At full size](a-second-fleet.md) those were about 5 and 25 messages a turn, beside 6 questions to backups and 17,700 dials a second. All should back off further once an owner seems dead.
+- The open requests are repeated every 0.6 s, and helpers are still sought for the dead. [At full size](a-second-fleet.md) those were about 5 and 25 messages a turn, beside 6 questions to backups and 17,700 dials a second. They [have since backed off](backing-off-from-the-dead.md).
 - A node that starts during an outage finds it by waiting.
 - Each fallen-back turn adds a chain, so a change of host takes a round of lookups for every 256 keys that were stored meanwhile.
 - Without any member of the group, a session's earlier blocks are found only on a host that has its copy.

@@ -120,4 +120,4 @@ By keys those turns run at once, on the same two cores, and miss what their pred
 | `harbor --hosts 50` with disks: `tail_ms`; messages; the nodes' µs a turn | 8.3, 9.0, 8.1; 18; 1,830 to 2,020 | 7.5, 8.0, 7.1; 18; 1,700 to 1,900 |
 | `hot`: `tail_ms`; failed turns | 83,000 to 88,000; 157,000 to 179,000 | 79,000 to 84,000; 131,000 to 157,000 |
 
-**`hot` collapses in both,** and with sessions too, at 8b262475: 43 s, with 35% failed. Half of that tail is the check of hits, which the replayer left out when `hot` took 2 ms. It is not traced.
+**`hot` collapses in both,** and with sessions too, at 8b262475: 43 s, with 35% failed. Half of that tail is the check of hits, which the replayer left out when `hot` took 2 ms. It was [a thread for each check](threads-of-a-check.md).

@@ -131,7 +131,7 @@ impl Directory {
         this.links.on_down(move |peer, down| match down {
             Down::Reset => directory.drive(|machine, _| machine.handle_reset(peer)),
             Down::Refused => {
-                directory.refusals.note(peer);
+                directory.refusals.note(peer, directory.links.pulse(peer));
                 directory.drive(|machine, now| machine.handle_gone(now, peer));
             }
         });

@@ -82,6 +82,14 @@ impl Directory {
                 this.silence.has_news.notify_one();
             }
         });
+        // A silent ward's watcher seeks a way to it for all, and lifts the mark if there is one.
+        let this = self.clone();
+        self.links.write_off(move |peer| {
+            let machine = this.machine();
+            machine.topology().is_large()
+                && machine.topology().is_deposed(peer)
+                && !this.silence.watched.borrow().contains_key(&peer)
+        });
         spawn_local(self.clone().keep_pinging());
         spawn_local(self.clone().keep_in_touch());
         spawn_local(self.clone().close_idle_links());

@@ -20,6 +20,8 @@ pub(super) const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
 /// A backup that has held a removal up for this long is likely to go on doing so.
 const SILENT_BACKUP: Duration = Duration::from_millis(100);
+/// A refusal stands for this long, unless its host is heard. An open request tries again sooner.
+const REFUSAL_STANDS: Duration = Duration::from_secs(12);
 const SUPERSEDED: &str = "the directory drops this node's requests, because it knows of a later life of it";
 
 impl Directory {
@@ -102,7 +104,7 @@ impl Directory {
         let machine = self.machine();
         let Some(config) = machine.topology().shard_at(slot) else { return false };
         let is_dead = |node| machine.topology().is_proved_dead(node);
-        let is_gone = |node| is_dead(node) || self.refusals.is_recent(node);
+        let is_gone = |node| is_dead(node) || self.refusals.stands(node, self.links.pulse(node));
         let has_lost_two = |is_lost: &dyn Fn(NodeId) -> bool| {
             is_lost(config.owner) && config.backups.iter().copied().any(is_lost)
         };
@@ -136,18 +138,18 @@ impl Directory {
     }
 }
 
-/// Who has lately refused a connection, and when. An open request keeps trying its whole group.
+/// Who has lately refused a connection, when, and with which pulse. An open request keeps trying its whole group.
 #[derive(Default)]
-pub(super) struct Refusals(RefCell<HashMap<NodeId, Instant>>);
+pub(super) struct Refusals(RefCell<HashMap<NodeId, (Instant, u32)>>);
 
 impl Refusals {
-    pub(super) fn note(&self, peer: NodeId) {
+    pub(super) fn note(&self, peer: NodeId, pulse: u32) {
         let mut refusals = self.0.borrow_mut();
-        refusals.retain(|_, at| at.elapsed() < STALLED_TIMEOUT);
-        refusals.insert(peer, Instant::now());
+        refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_STANDS);
+        refusals.insert(peer, (Instant::now(), pulse));
     }
 
-    fn is_recent(&self, peer: NodeId) -> bool {
-        self.0.borrow().get(&peer).is_some_and(|at| at.elapsed() < STALLED_TIMEOUT)
+    fn stands(&self, peer: NodeId, pulse: u32) -> bool {
+        self.0.borrow().get(&peer).is_some_and(|(at, then)| at.elapsed() < REFUSAL_STANDS && *then == pulse)
     }
 }

@@ -255,6 +255,9 @@ impl Sessions {
             };
             if finding.ok() != Some(Finding::Resolved) {
                 sleep(RETRY_PAUSE).await;
+                while self.directory.is_down(session.slot()) {
+                    sleep(RETRY_PAUSE).await;
+                }
                 self.doubt([&session]);
             }
         }

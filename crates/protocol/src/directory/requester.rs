@@ -21,8 +21,8 @@ use crate::{Safeguard, Time};
 const RESEND_TERMS: u32 = 2;
 /// Terms for which the backups of a silent shard are asked about it at every tick. A takeover needs fewer.
 const EAGER_TERMS: u32 = 4;
-/// They are then asked ever less often, down to once in so many terms, because every node of the cluster may be asking.
-const LONGEST_PAUSE_TERMS: u32 = 4;
+/// Questions and repeats then come ever less often, down to one in so many terms, because every node may be sending them.
+const LONGEST_PAUSE_TERMS: u32 = 32;
 const PAUSE_DIVISOR: u32 = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -244,7 +244,8 @@ impl Requester {
                     request.waits_since,
                     Vec::new(),
                 ));
-                due.extend((silence >= term * RESEND_TERMS && now >= request.held_until).then_some(id));
+                let pause = self.pause_after(now, request.waits_since).max(term * RESEND_TERMS);
+                due.extend((silence >= pause && now >= request.held_until).then_some(id));
             }
         }
         // If answers are usually late, or many owners are at once, the cause is load, and questions would keep it up.
@@ -265,14 +266,17 @@ impl Requester {
         if now.since(since) >= self.term || !least_pause.is_zero() {
             self.stalls.entry(shard).or_insert(Stall { since, ask_at: now });
         }
-        let Some(stall) = self.stalls.get_mut(&shard) else { return true };
-        let is_due = stall.ask_at <= now;
-        if is_due {
-            let overdue = now.since(stall.since + self.term * EAGER_TERMS);
-            stall.ask_at =
-                now + (overdue / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS).max(least_pause);
+        let Some(&Stall { since, ask_at }) = self.stalls.get(&shard) else { return true };
+        if ask_at <= now {
+            let ask_at = now + self.pause_after(now, since).max(least_pause);
+            self.stalls.insert(shard, Stall { since, ask_at });
         }
-        is_due
+        ask_at <= now
+    }
+
+    /// The pause between two messages to a shard that has been silent `since` then.
+    fn pause_after(&self, now: Time, since: Time) -> Duration {
+        (now.since(since + self.term * EAGER_TERMS) / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS)
     }
 
     fn send(
@@ -386,7 +390,7 @@ mod tests {
 
         assert_eq!(wait(20, false), 16, "a takeover is heard of at once");
         for round in 0..10 {
-            let asked = wait(40, round == 9);
+            let asked = wait(320, round == 9);
             assert!(round < 3 || (1..=2).contains(&asked), "{asked} in round {round}");
         }
 

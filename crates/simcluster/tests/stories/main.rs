@@ -8,6 +8,7 @@ mod calm;
 mod campaigns;
 mod congestion;
 mod cuts;
+mod dead_hosts;
 mod deltas;
 mod drives;
 mod durability;

@@ -137,7 +137,16 @@ impl Connection {
             sleep(delay).await;
         }
         let address = timeout(CONNECT_TIMEOUT, self.address()).await??;
-        self.links.find_path(&self.peer, &address).await.inspect_err(|_| self.links.set_via(&self.peer, None))
+        let Peer { route, pulse, .. } = &*self.peer;
+        if route.refusals.is_pausing(pulse.get()) {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        self.links.find_path(&self.peer, &address).await.inspect_err(|error| {
+            self.links.set_via(&self.peer, None);
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                route.refusals.note_failure(pulse.get());
+            }
+        })
     }
 
     async fn address(&self) -> io::Result<Arc<str>> {

@@ -18,6 +18,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
+use super::backoff::Backoff;
 use super::peer::{Peer, Route};
 use super::{Channel, Links};
 use crate::relay::STALL;
@@ -29,7 +30,7 @@ const HEAD_START: Duration = Duration::from_millis(40);
 /// The pause after a search for one peer starts at [`STALL`], and doubles so often.
 const MAX_DOUBLINGS: u32 = 3;
 /// A search after this long is the first again.
-const MEMORY: Duration = Duration::from_secs(8);
+const MEMORY: Duration = Duration::from_secs(16);
 /// With fewer helpers than this, or after so many searches in a row, some are dialled. Later searches ask only so many.
 const FEW: usize = 3;
 /// Only so many members, which follow a peer on the ring, dial it to answer a question.
@@ -48,6 +49,8 @@ enum Probe {
 pub(super) struct Search {
     /// Callers queue here, and so share a search.
     last: Mutex<Option<Outcome>>,
+    /// Those that have found nobody.
+    in_vain: Backoff,
     answers: RefCell<Option<mpsc::UnboundedSender<Option<NodeId>>>>,
 }
 
@@ -128,16 +131,26 @@ impl Links {
         }
     }
 
+    /// No helper is sought for the peers that `is_written_off` names, because another node looks after them.
+    pub fn write_off(&self, is_written_off: impl Fn(NodeId) -> bool + 'static) {
+        assert!(self.is_written_off.set(Box::new(is_written_off)).is_ok(), "there is one judge of that");
+    }
+
     async fn find_helper(&self, to: NodeId) -> Option<NodeId> {
-        let peer = self.endpoint.is_current(to).then(|| self.peer(to))?;
+        let is_sought = self.endpoint.is_current(to) && !self.is_written_off.get().is_some_and(|it| it(to));
+        let peer = is_sought.then(|| self.peer(to))?;
         let mut last = peer.route.search.last.lock().await;
         let repeats = match *last {
             Some(last) if Instant::now() < last.stands_until => return last.helper,
+            _ if peer.route.search.in_vain.is_pausing(peer.pulse.get()) => return None,
             Some(last) if last.stands_until.elapsed() < MEMORY => last.repeats.saturating_add(1),
             _ => 0,
         };
         let _search = self.routes.searches.acquire().await;
         let helper = self.ask_around(&peer, repeats).await;
+        if helper.is_none() {
+            peer.route.search.in_vain.note_failure(peer.pulse.get());
+        }
         let stands_until = Instant::now() + STALL * (1 << repeats.min(MAX_DOUBLINGS));
         last.insert(Outcome { helper, repeats, stands_until }).helper
     }

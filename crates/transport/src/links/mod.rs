@@ -10,6 +10,7 @@
 //! A link that the network will not carry goes through a third member: see `routes` and `helpers`.
 //! With TLS, a busy node makes its links ahead of need: see `mesh`.
 
+mod backoff;
 mod connection;
 mod helpers;
 mod mesh;
@@ -17,7 +18,7 @@ mod peer;
 mod rejections;
 mod routes;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::rc::{Rc, Weak};
@@ -59,6 +60,7 @@ pub struct Links {
     peers: RefCell<HashMap<NodeId, Rc<Peer>>>,
     subscribers: RefCell<Vec<(Channel, Subscriber)>>,
     down_listeners: RefCell<Vec<DownListener>>,
+    is_written_off: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
     last_serial: Cell<Serial>,
     reads: Cell<u32>,
     sent_messages: SentMessages,
@@ -178,6 +180,7 @@ impl Links {
             peers: RefCell::default(),
             subscribers: RefCell::default(),
             down_listeners: RefCell::default(),
+            is_written_off: OnceCell::new(),
             last_serial: Cell::default(),
             reads: Cell::default(),
             routes: Routes::default(),

@@ -9,6 +9,7 @@ use tensorkeel_core::{NodeId, Protocol};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
+use super::backoff::Backoff;
 use super::helpers::{Pings, Search};
 use crate::handshake::Serial;
 use crate::socket;
@@ -65,6 +66,8 @@ pub(super) struct Route {
     pub(super) returning: Cell<bool>,
     /// Until when the latest detour is kept, and how long that is in all.
     pub(super) hold: Cell<Option<(Instant, Duration)>>,
+    /// The dials that were refused, with no helper to get further.
+    pub(super) refusals: Backoff,
     pub(super) search: Search,
     pub(super) pings: Pings,
     /// This end has closed the link, and the peer may still take it for whole.
