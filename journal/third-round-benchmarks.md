@@ -188,7 +188,7 @@ With 50 such hosts at rest, one death costs the others 3.2 s of processor time i
 
 | | `tail_ms` | the previous release | |
 |---|---|---|---|
-| `hot`: one prompt takes 65% of 13,000 calls a second | 2.1 | 19.7 | no miss. With hits checked it [overloads the machine](../docs/benchmarks.md#the-main-job) |
+| `hot`: one prompt takes 65% of 13,000 calls a second | 2.1 | 19.7 | no miss. With hits checked it [overloaded the machine](threads-of-a-check.md) |
 | `conversation`: a chat trace without sessions, small | 133, 138, 140 | 132, 124, 135 | 33% hits in both. Seed 2 **misses** the goal of 10% |
 | `coding`: long contexts, and rewinds | 11.9 | | no miss |
 | `rebalance`: all sessions start on a quarter of the hosts | 2.6 | | the busiest ends with 1.12 times the mean |

@@ -20,7 +20,7 @@ pub(super) const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
 /// A backup that has held a removal up for this long is likely to go on doing so.
 const SILENT_BACKUP: Duration = Duration::from_millis(100);
-/// A refusal stands for this long, unless its host is heard. An open request tries again sooner.
+/// A refusal stands for this long at most. An open request tries again sooner.
 const REFUSAL_STANDS: Duration = Duration::from_secs(12);
 const SUPERSEDED: &str = "the directory drops this node's requests, because it knows of a later life of it";
 
@@ -104,7 +104,11 @@ impl Directory {
         let machine = self.machine();
         let Some(config) = machine.topology().shard_at(slot) else { return false };
         let is_dead = |node| machine.topology().is_proved_dead(node);
-        let is_gone = |node| is_dead(node) || self.refusals.stands(node, self.links.pulse(node));
+        // The longer a request has been open, the less often it is repeated.
+        let within = || STALLED_TIMEOUT.max(machine.stalled_for(self.clock.now(), slot) / 2);
+        let is_gone = |node| {
+            is_dead(node) || self.refusals.age(node, self.links.pulse(node)).is_some_and(|it| it < within())
+        };
         let has_lost_two = |is_lost: &dyn Fn(NodeId) -> bool| {
             is_lost(config.owner) && config.backups.iter().copied().any(is_lost)
         };
@@ -149,7 +153,9 @@ impl Refusals {
         refusals.insert(peer, (Instant::now(), pulse));
     }
 
-    fn stands(&self, peer: NodeId, pulse: u32) -> bool {
-        self.0.borrow().get(&peer).is_some_and(|(at, then)| at.elapsed() < REFUSAL_STANDS && *then == pulse)
+    /// That of the last refusal, unless `peer` has been heard since.
+    fn age(&self, peer: NodeId, pulse: u32) -> Option<Duration> {
+        let (at, then) = *self.0.borrow().get(&peer)?;
+        Some(at.elapsed()).filter(|age| *age < REFUSAL_STANDS && then == pulse)
     }
 }

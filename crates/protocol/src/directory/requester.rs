@@ -21,8 +21,10 @@ use crate::{Safeguard, Time};
 const RESEND_TERMS: u32 = 2;
 /// Terms for which the backups of a silent shard are asked about it at every tick. A takeover needs fewer.
 const EAGER_TERMS: u32 = 4;
-/// Questions and repeats then come ever less often, down to one in so many terms, because every node may be sending them.
-const LONGEST_PAUSE_TERMS: u32 = 32;
+/// They are then asked ever less often, down to once in so many terms, because every node of the cluster may be asking.
+const LONGEST_PAUSE_TERMS: u32 = 4;
+/// A silence of so many terms is an outage. Questions and repeats then thin out further, down to one in as many.
+const OUTAGE_TERMS: u32 = 32;
 const PAUSE_DIVISOR: u32 = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -244,7 +246,7 @@ impl Requester {
                     request.waits_since,
                     Vec::new(),
                 ));
-                let pause = self.pause_after(now, request.waits_since).max(term * RESEND_TERMS);
+                let pause = self.outage_pause(now, request.waits_since).max(term * RESEND_TERMS);
                 due.extend((silence >= pause && now >= request.held_until).then_some(id));
             }
         }
@@ -268,15 +270,17 @@ impl Requester {
         }
         let Some(&Stall { since, ask_at }) = self.stalls.get(&shard) else { return true };
         if ask_at <= now {
-            let ask_at = now + self.pause_after(now, since).max(least_pause);
+            let overdue = now.since(since + self.term * EAGER_TERMS);
+            let pause = (overdue / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS);
+            let ask_at = now + pause.max(self.outage_pause(now, since)).max(least_pause);
             self.stalls.insert(shard, Stall { since, ask_at });
         }
         ask_at <= now
     }
 
-    /// The pause between two messages to a shard that has been silent `since` then.
-    fn pause_after(&self, now: Time, since: Time) -> Duration {
-        (now.since(since + self.term * EAGER_TERMS) / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS)
+    /// The least pause between two messages to a shard that has been silent `since` then.
+    fn outage_pause(&self, now: Time, since: Time) -> Duration {
+        (now.since(since + self.term * OUTAGE_TERMS) / PAUSE_DIVISOR).min(self.term * OUTAGE_TERMS)
     }
 
     fn send(

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A pause is this fraction of the time for which attempts have failed. So it lengthens a fault by no more than that.
+/// Attempts go on without a pause for this long, so the end of a short fault is seen at once.
+const GRACE: Duration = Duration::from_secs(8);
+/// A pause is this fraction of the further time for which they have failed.
 const PAUSE_DIVISOR: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
-/// A failure after this long is the first again.
-const MEMORY: Duration = LONGEST_PAUSE.saturating_mul(2);
 
 /// The failed attempts of one kind. Whatever arrives from the peer changes its `pulse`, and they are then forgotten.
 #[derive(Default)]
@@ -31,12 +31,22 @@ impl Backoff {
 
     /// Whether the last failure stands for an attempt now.
     pub(super) fn is_pausing(&self, pulse: u32) -> bool {
-        let pause = |it: Failures| LONGEST_PAUSE.min((it.last - it.first) / PAUSE_DIVISOR);
-        self.failures(pulse).is_some_and(|it| it.last.elapsed() < pause(it))
+        self.failures(pulse).is_some_and(|it| it.last.elapsed() < it.pause())
+    }
+
+    /// Whether the next attempt would go on with failed ones.
+    pub(super) fn is_failing(&self, pulse: u32) -> bool {
+        self.failures(pulse).is_some()
     }
 
     fn failures(&self, pulse: u32) -> Option<Failures> {
-        self.0.get().filter(|it| it.pulse == pulse && it.last.elapsed() < MEMORY)
+        self.0.get().filter(|it| it.pulse == pulse && it.last.elapsed() < GRACE + 2 * it.pause())
+    }
+}
+
+impl Failures {
+    fn pause(self) -> Duration {
+        LONGEST_PAUSE.min((self.last - self.first).saturating_sub(GRACE) / PAUSE_DIVISOR)
     }
 }
 
@@ -57,7 +67,7 @@ mod tests {
             advance(Duration::from_millis(100)).await;
         }
 
-        assert!(attempts[0] < 30 && (3..=4).contains(&attempts[2]), "{attempts:?}");
+        assert!((80..120).contains(&attempts[0]) && (3..=4).contains(&attempts[2]), "{attempts:?}");
         backoff.note_failure(1);
         assert!(backoff.is_pausing(1) && !backoff.is_pausing(2));
     }

@@ -30,7 +30,7 @@ const HEAD_START: Duration = Duration::from_millis(40);
 /// The pause after a search for one peer starts at [`STALL`], and doubles so often.
 const MAX_DOUBLINGS: u32 = 3;
 /// A search after this long is the first again.
-const MEMORY: Duration = Duration::from_secs(16);
+const MEMORY: Duration = Duration::from_secs(8);
 /// With fewer helpers than this, or after so many searches in a row, some are dialled. Later searches ask only so many.
 const FEW: usize = 3;
 /// Only so many members, which follow a peer on the ring, dial it to answer a question.
@@ -140,16 +140,19 @@ impl Links {
         let is_sought = self.endpoint.is_current(to) && !self.is_written_off.get().is_some_and(|it| it(to));
         let peer = is_sought.then(|| self.peer(to))?;
         let mut last = peer.route.search.last.lock().await;
+        let (in_vain, pulse) = (&peer.route.search.in_vain, peer.pulse.get());
         let repeats = match *last {
             Some(last) if Instant::now() < last.stands_until => return last.helper,
-            _ if peer.route.search.in_vain.is_pausing(peer.pulse.get()) => return None,
-            Some(last) if last.stands_until.elapsed() < MEMORY => last.repeats.saturating_add(1),
+            _ if in_vain.is_pausing(pulse) => return None,
+            Some(last) if last.stands_until.elapsed() < MEMORY || in_vain.is_failing(pulse) => {
+                last.repeats.saturating_add(1)
+            }
             _ => 0,
         };
         let _search = self.routes.searches.acquire().await;
         let helper = self.ask_around(&peer, repeats).await;
         if helper.is_none() {
-            peer.route.search.in_vain.note_failure(peer.pulse.get());
+            in_vain.note_failure(pulse);
         }
         let stands_until = Instant::now() + STALL * (1 << repeats.min(MAX_DOUBLINGS));
         last.insert(Outcome { helper, repeats, stands_until }).helper
