@@ -176,7 +176,10 @@ impl Requester {
             return;
         }
         let Some(request) = self.close(id) else { return };
-        request.in_flight_since.into_iter().for_each(|sent| self.patience.note(now, now.since(sent)));
+        // An outage's rare repeats say nothing of how long answers take.
+        if self.outage_pause(now, request.waits_since).is_zero() {
+            request.in_flight_since.into_iter().for_each(|sent| self.patience.note(now, now.since(sent)));
+        }
         if let Some(config) = newest.filter(|config| self.stalls.remove(&config.shard).is_some()) {
             // The shard is back. Earlier requests were lost on the way, and must not make it count as down.
             for earlier in
