@@ -31,6 +31,8 @@ A second look found three more, all without a fault.
 - The branch listed the whole chunk in which the rewind fell. After a truncate its front was still served, and adopted again.
 
 One rule replaces the first two: a tail makes way only from this host's memory, and counts as lost only if no holder and no drive can describe it. Otherwise the new blocks are the branch.
+That alone made a conversation that is shed and computed again branch at every turn, as the tester showed. So an append that has the keys of all that it replaces still does so.
+One that stores them in several appends, as vLLM does beyond 32 MiB, looks like a sub-agent and branches. Its next turns then miss until one waits for the fetch, since a session's missed blocks are taken only in its versions. That is not mended.
 For the third, the chunk's back is copied. Keeping that copy in memory only would save the wear of writing dropped reasoning twice, but an eviction would then cut the branch off at its first block. So it is written. That wear is not measured.
 An anchor would have cost no copy, but the next rewind is a truncate too, and would have removed the branch.
 
@@ -41,4 +43,5 @@ An anchor would have cost no copy, but the next rewind is a truncate too, and wo
 - After an agent has compacted its context, the session lists the dead conversation until the new one is four times as long. The hits stay, but moves, spares and the picker serve the dead one.
   A branch could take the list once that has not grown for a few turns. The parent of a long sub-agent would then be written again each time.
 - A move, a prefetch and a pin do not take branches along.
+- A branch that lists whole chunks has marks only for their first keys. A turn that enters a merged one further on misses it on other hosts.
 - Each put of a branch is a chain of its own, so a new host follows them one after another.

@@ -39,14 +39,8 @@ impl Sessions {
             && self.is_current(&session, &handle)
             && at < self.current(&session, handle).len
         {
-            Box::pin(self.make_way(
-                &session,
-                handle,
-                at,
-                at.saturating_add(blocks.saturating_sub(state)),
-                deadline,
-            ))
-            .await?;
+            let lasting = &new.blocks[..blocks.saturating_sub(state) as usize];
+            Box::pin(self.make_way(&session, handle, at, lasting, deadline)).await?;
         }
         let chunks = engine.take_payload(&session.namespace, new, Some(&session), state, deadline).await?;
         let len = self.current(&session, handle).len;

@@ -4,7 +4,7 @@
 //! their keys and freed with it. An append that branches therefore costs no other conversation a block.
 
 use tensorkeel_core::engine::Handle;
-use tensorkeel_core::{Error, KeyId, Result, SessionId};
+use tensorkeel_core::{BlockInfo, Error, KeyId, Result, SessionId};
 use tensorkeel_protocol::chains::is_short_rewind;
 use tensorkeel_protocol::state::{AttachedTo, NewChain, Terms};
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use super::{Sessions, halfway_to};
 use crate::store::Need;
 
 impl Sessions {
-    /// Before the blocks from `at` to `end` replace what `session` has there, makes that a branch.
+    /// Before `new` blocks replace what `session` has from `at` on, makes that a branch.
     ///
     /// It is a conflict if that is much, and the new blocks are then the branch. Otherwise two long conversations would
     /// take turns in the list, and be written to the drives each time. So it is if some of it has yet to come here, since
@@ -24,7 +24,7 @@ impl Sessions {
         session: &SessionId,
         handle: Handle,
         at: u32,
-        end: u32,
+        new: &[BlockInfo],
         deadline: Instant,
     ) -> Result<()> {
         let tail = self.holdings.with_copy(session, |copy| {
@@ -36,13 +36,27 @@ impl Sessions {
             let here = Vec::from_iter(tail.iter().take_while(|it| is_in_memory(it)).map(|it| it.chunk));
             let position = at - within + here.iter().map(|it| it.blocks).sum::<u32>();
             let absent = tail.get(here.len()).map(|held| want(copy, held.chunk, position, Tiers::All));
-            Some((dropped, within as usize, here, absent))
+            let (last, within_last) = copy.locate(at + dropped - 1)?;
+            let last = want(copy, copy.chunks()[last].chunk, at + dropped - 1 - within_last, Tiers::All);
+            Some((dropped, within as usize, here, absent, (last, within_last as usize)))
         });
-        let Some((dropped, within, mut here, absent)) = tail.flatten() else { return Ok(()) };
+        let Some((dropped, within, mut here, absent, (last, within_last))) = tail.flatten() else {
+            return Ok(());
+        };
         let conflict =
             || Error::Conflict(format!("{session} has another conversation from position {at} on"));
         let (memory, until) = (self.holdings.store.memory(), halfway_to(deadline));
-        if !here.is_empty() && !is_short_rewind(dropped, end) {
+        // A turn that has not waited for the blocks has computed them all again. A key stands for those before it.
+        if let Some(again) = new.get(dropped as usize - 1).filter(|_| absent.is_some()) {
+            let blocks = match memory.kept_blocks(last.chunk.id) {
+                Some(blocks) => Some(blocks.into()),
+                None => self.describe(session, last).await,
+            };
+            if blocks.is_some_and(|it| it.get(within_last).is_some_and(|block| block.key == again.key)) {
+                return Ok(());
+            }
+        }
+        if !here.is_empty() && !is_short_rewind(dropped, at.saturating_add(new.len() as u32)) {
             return Err(conflict());
         }
         // Only what is lost may go: a turn that has missed it stores it again.

@@ -191,3 +191,19 @@ fn a_turn_replaces_blocks_that_are_lost() {
         Ok(())
     });
 }
+
+#[test]
+fn a_turn_that_has_computed_the_session_s_blocks_again_replaces_them() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
+        let nothing = FetchLimit { max: Duration::ZERO, base: Duration::ZERO, per_block: Duration::ZERO };
+        finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+
+        let turn = sim.cache(1).with_fetch_limit(Some(nothing)).turn("agent").await?.branching();
+        turn.append(0, (0..101).map(|at| (key(at), vec![7; 64].into())).collect()).await?;
+
+        assert!(!turn.has_branched());
+        assert_eq!(sim.cache(1).read("agent").await?.len(), 101);
+        Ok(())
+    });
+}
