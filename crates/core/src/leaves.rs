@@ -172,7 +172,7 @@ mod tests {
         }
 
         #[test]
-        fn leaves_of_whole_kib_have_the_librarys_digests(kib in 2..12usize, piece in 1..9000usize, seed: u64) {
+        fn leaves_of_whole_kib_have_the_librarys_digests(kib in prop_oneof![2..12usize, 250..270usize], piece in 1..9000usize, seed: u64) {
             let word = |at: u64| Digest::of([at, seed].as_bytes()).0;
             let bytes = Vec::from_iter((0..).flat_map(word).take((COUNT * kib) << 10));
             let mut hasher = LeafHasher::new(bytes.len());

@@ -4,10 +4,11 @@
 //! every part begins at a whole KiB, the block's digest and the part's can share the sums, which are nearly all the work.
 //! No library shows them. The tests of `leaves` hold the digests to the library's.
 
-use std::arch::x86_64::{_mm512_add_epi64 as add, *};
+use std::arch::x86_64::*;
 use std::mem::transmute;
 use std::sync::LazyLock;
 
+use smallvec::SmallVec;
 use twox_hash::xxhash3_128::{DEFAULT_SECRET_LENGTH, SecretBuffer};
 use zerocopy::IntoBytes;
 
@@ -16,7 +17,9 @@ use crate::Digest;
 const ROUND_BYTES: usize = 1 << 10;
 const STRIPE_BYTES: usize = 64;
 /// How far ahead it asks for bytes that may be in no cache.
-const AHEAD_BYTES: usize = 4 << 10;
+const AHEAD_BYTES: usize = 1 << 10;
+/// It reads at two places, up to so many rounds apart. A core gets a third more from memory that way.
+const STREAM_ROUNDS: usize = 128;
 /// The state before any byte. These and the offsets into the secret are XXH3's.
 const START: [u64; 8] = [
     0xC2B2_AE3D,
@@ -34,12 +37,12 @@ const FINAL_KEY: usize = 121;
 const SCRAMBLE_KEY: usize = 128;
 const MERGE_KEYS: [usize; 2] = [11, 117];
 
-static SECRET: LazyLock<&[u8; DEFAULT_SECRET_LENGTH]> =
-    LazyLock::new(|| SecretBuffer::default().into_secret());
+static SECRET: LazyLock<&Secret> = LazyLock::new(|| SecretBuffer::default().into_secret());
 
+type Secret = [u8; DEFAULT_SECRET_LENGTH];
 type Round = [u8; ROUND_BYTES];
 /// Eight words.
-type Words = __m512i;
+type Words = [__m256i; 2];
 
 /// Hashes a block of `PARTS` equal parts, piece by piece.
 pub(crate) struct SharedPass<const PARTS: usize> {
@@ -54,10 +57,10 @@ pub(crate) struct SharedPass<const PARTS: usize> {
 }
 
 impl<const PARTS: usize> SharedPass<PARTS> {
-    /// `None` unless the parts of `len` bytes are whole rounds, and the processor has AVX-512.
+    /// `None` unless the parts of `len` bytes are whole rounds, and the processor has AVX2.
     pub(crate) fn new(len: usize) -> Option<Self> {
         let is_possible =
-            len > 0 && len.is_multiple_of(PARTS * ROUND_BYTES) && is_x86_feature_detected!("avx512f");
+            len > 0 && len.is_multiple_of(PARTS * ROUND_BYTES) && is_x86_feature_detected!("avx2");
         is_possible.then(|| Self {
             part_rounds: len / PARTS / ROUND_BYTES,
             rounds: 0,
@@ -79,7 +82,7 @@ impl<const PARTS: usize> SharedPass<PARTS> {
             }
         }
         let (rounds, rest) = bytes.as_chunks();
-        // SAFETY: `new` has found AVX-512.
+        // SAFETY: `new` has found AVX2.
         unsafe { self.take(rounds) };
         self.pending.extend_from_slice(rest);
     }
@@ -90,60 +93,101 @@ impl<const PARTS: usize> SharedPass<PARTS> {
         self.digests
     }
 
-    #[target_feature(enable = "avx512f")]
+    #[target_feature(enable = "avx2")]
     fn take(&mut self, mut rounds: &[Round]) {
-        let secret = *SECRET;
-        while !rounds.is_empty() {
+        let (secret, mut waiting) = (*SECRET, SmallVec::<[Words; STREAM_ROUNDS]>::new());
+        while let Some(first) = rounds.first() {
             let inner = rounds.len().min(self.part_rounds - 1 - self.rounds % self.part_rounds);
-            let (mut whole, mut part) = (self.whole, self.part);
-            for round in rounds.split_off(..inner).expect("it has so many") {
-                let sums = sums(round, secret, LAST_KEY);
-                (whole, part) = (scramble(add(whole, sums), secret), scramble(add(part, sums), secret));
+            let (half, mut states) = (STREAM_ROUNDS.min(inner / 2), (self.whole, self.part));
+            for at in 0..half {
+                let [near, far] = sums([&rounds[at], &rounds[half + at]], secret, LAST_KEY);
+                states = mix(states, near, secret);
+                waiting.push(far);
             }
-            (self.whole, self.part, self.rounds) = (whole, part, self.rounds + inner);
-            if let Some(last) = rounds.split_off_first() {
-                self.end_part(last, secret);
+            for far in &waiting {
+                states = mix(states, *far, secret);
             }
+            waiting.clear();
+            if half == 0 {
+                states = mix(states, sums([first], secret, LAST_KEY)[0], secret);
+            }
+            if inner == 0 {
+                self.end_part(first, secret);
+                states.1 = load(START.as_bytes(), 0);
+            }
+            let taken = (2 * half).max(1);
+            ((self.whole, self.part), self.rounds, rounds) = (states, self.rounds + taken, &rounds[taken..]);
         }
     }
 
-    #[target_feature(enable = "avx512f")]
-    fn end_part(&mut self, last: &Round, secret: &[u8; DEFAULT_SECRET_LENGTH]) {
+    #[target_feature(enable = "avx2")]
+    fn end_part(&mut self, last: &Round, secret: &Secret) {
         let (index, part_bytes) = (self.rounds / self.part_rounds, self.part_rounds * ROUND_BYTES);
-        let final_sums = sums(last, secret, FINAL_KEY);
+        let [final_sums] = sums([last], secret, FINAL_KEY);
         self.digests.1[index] = merge(add(self.part, final_sums), secret, part_bytes).0;
         if index + 1 == PARTS {
             self.digests.0 = merge(add(self.whole, final_sums), secret, PARTS * part_bytes);
         }
-        self.whole = scramble(add(self.whole, sums(last, secret, LAST_KEY)), secret);
-        (self.part, self.rounds) = (load(START.as_bytes(), 0), self.rounds + 1);
     }
 }
 
-/// What a round adds to a state.
+/// What each of these rounds adds to a state. They are read side by side.
 #[inline]
-#[target_feature(enable = "avx512f")]
-fn sums(round: &Round, secret: &[u8; DEFAULT_SECRET_LENGTH], last_key: usize) -> Words {
-    let (mut products, mut words) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+#[target_feature(enable = "avx2")]
+#[expect(clippy::needless_range_loop, reason = "iterators are not inlined here in a build without LTO")]
+fn sums<const N: usize>(rounds: [&Round; N], secret: &Secret, last_key: usize) -> [Words; N] {
+    let zeros = [[_mm256_setzero_si256(); 2]; N];
+    let (mut products, mut words) = (zeros, zeros);
     for stripe in 0..ROUND_BYTES / STRIPE_BYTES {
-        _mm_prefetch::<_MM_HINT_T0>(round.as_ptr().wrapping_add(stripe * STRIPE_BYTES + AHEAD_BYTES).cast());
-        let data = load(round, stripe * STRIPE_BYTES);
         let key = load(secret, if 8 * stripe == LAST_KEY { last_key } else { 8 * stripe });
-        let mixed = _mm512_xor_si512(data, key);
-        products = add(products, _mm512_mul_epu32(mixed, _mm512_srli_epi64::<32>(mixed)));
-        words = add(words, data);
+        for n in 0..N {
+            let ahead = rounds[n].as_ptr().wrapping_add(stripe * STRIPE_BYTES + AHEAD_BYTES);
+            _mm_prefetch::<_MM_HINT_T0>(ahead.cast());
+            let data = load(rounds[n], stripe * STRIPE_BYTES);
+            products[n] = add(products[n], [product(data[0], key[0]), product(data[1], key[1])]);
+            words[n] = add(words[n], data);
+        }
     }
-    // Each word counts for its neighbour.
-    add(products, _mm512_shuffle_epi32::<0x4E>(words))
+    for n in 0..N {
+        // Each word counts for its neighbour.
+        let [low, high] = words[n];
+        products[n] =
+            add(products[n], [_mm256_shuffle_epi32::<0x4E>(low), _mm256_shuffle_epi32::<0x4E>(high)]);
+    }
+    products
 }
 
 #[inline]
-#[target_feature(enable = "avx512f")]
-fn scramble(state: Words, secret: &[u8; DEFAULT_SECRET_LENGTH]) -> Words {
-    let (key, prime) = (load(secret, SCRAMBLE_KEY), _mm512_set1_epi64(START[7] as i64));
-    let mixed = _mm512_xor_si512(_mm512_xor_si512(state, _mm512_srli_epi64::<47>(state)), key);
-    let high = _mm512_mul_epu32(_mm512_srli_epi64::<32>(mixed), prime);
-    add(_mm512_mul_epu32(mixed, prime), _mm512_slli_epi64::<32>(high))
+#[target_feature(enable = "avx2")]
+fn product(data: __m256i, key: __m256i) -> __m256i {
+    let mixed = _mm256_xor_si256(data, key);
+    _mm256_mul_epu32(mixed, _mm256_srli_epi64::<32>(mixed))
+}
+
+/// The states of the block and of its part after a round with these sums.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn mix((whole, part): (Words, Words), sums: Words, secret: &Secret) -> (Words, Words) {
+    let (whole, part, key) = (add(whole, sums), add(part, sums), load(secret, SCRAMBLE_KEY));
+    (
+        [scramble(whole[0], key[0]), scramble(whole[1], key[1])],
+        [scramble(part[0], key[0]), scramble(part[1], key[1])],
+    )
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn scramble(state: __m256i, key: __m256i) -> __m256i {
+    let prime = _mm256_set1_epi64x(START[7] as i64);
+    let mixed = _mm256_xor_si256(_mm256_xor_si256(state, _mm256_srli_epi64::<47>(state)), key);
+    let high = _mm256_mul_epu32(_mm256_srli_epi64::<32>(mixed), prime);
+    _mm256_add_epi64(_mm256_mul_epu32(mixed, prime), _mm256_slli_epi64::<32>(high))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add(one: Words, other: Words) -> Words {
+    [_mm256_add_epi64(one[0], other[0]), _mm256_add_epi64(one[1], other[1])]
 }
 
 /// The digest of an input of `len` bytes that has left this state.

@@ -60,7 +60,7 @@ pub(crate) fn copy_unhashed(to: &mut [u8], from: &[u8]) {
 /// Copies `from` to `to`, which have the same length. Call [`finish`] before another thread may look.
 #[cfg(target_arch = "x86_64")]
 fn copy(to: &mut [u8], from: &[u8]) {
-    use std::arch::x86_64::{_mm_stream_si128, _mm512_stream_si512};
+    use std::arch::x86_64::{_mm256_stream_si256, _mm512_stream_si512};
 
     /// With a whole line in each store, four times as many bytes can wait while the next step is hashed.
     #[target_feature(enable = "avx512f")]
@@ -69,12 +69,20 @@ fn copy(to: &mut [u8], from: &[u8]) {
         unsafe { copy_as(to, from, |to, line| _mm512_stream_si512(to, line)) }
     }
 
+    #[target_feature(enable = "avx")]
+    fn copy_half_lines(to: &mut [u8], from: &[u8]) {
+        // SAFETY: as above.
+        unsafe { copy_as(to, from, |to, half| _mm256_stream_si256(to, half)) }
+    }
+
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has that.
         unsafe { copy_lines(to, from) }
+    } else if is_x86_feature_detected!("avx") {
+        // SAFETY: as above.
+        unsafe { copy_half_lines(to, from) }
     } else {
-        // SAFETY: as above, and every x86-64 processor has SSE2.
-        unsafe { copy_as(to, from, |to, vector| _mm_stream_si128(to, vector)) }
+        to.copy_from_slice(from);
     }
 }
 
