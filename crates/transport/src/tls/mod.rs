@@ -5,6 +5,7 @@
 //! ALPN, where nobody can tamper with it: it does if either end wants that. A caller always does for saves.
 
 mod admissions;
+mod cipher;
 mod greeting;
 mod records;
 mod session;

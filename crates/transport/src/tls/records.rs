@@ -1,22 +1,21 @@
 //! TLS 1.3's records on a stream, once rustls has done the handshake.
 //!
-//! rustls copies each byte three times on its way through, and ring's AES-GCM has half the speed of aws-lc's. So it hands
+//! rustls copies each byte three times on its way through, and has only one library's cipher. So it hands
 //! over the keys, as it would to a kernel, and a record is sealed from where its bytes lie and opened to where they are
 //! wanted. On the wire nothing differs. rustls still derives each further key.
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, ContentType};
 
+use super::cipher::{Cipher, Nonce, TAG_BYTES};
 use super::session::Side;
 use crate::handshake::invalid_data;
 
 pub(crate) const HEADER_BYTES: usize = 5;
-const TAG_BYTES: usize = 16;
 /// The most that a record holds.
 const MAX_CLEAR_BYTES: usize = 16 << 10;
 /// The header, the type of the contents, and the tag.
@@ -45,8 +44,8 @@ enum Schedule {
 }
 
 struct Direction {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    key: Cipher,
+    iv: Nonce,
     /// The number of the next record.
     next: u64,
 }
@@ -108,15 +107,10 @@ impl Records {
     ) -> io::Result<usize> {
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         let (sealed, tag) = body.split_at_mut(body.len() - TAG_BYTES);
-        let (nonce, header, key) = (self.receiving.next_nonce(), Aad::from(&*header), &self.receiving.key);
-        let fits = sealed.len() <= room.len();
-        let opened = if fits {
-            let place = &mut room[..sealed.len()];
-            key.open_separate_gather(nonce, header, sealed, tag, place).map(|()| place)
-        } else {
-            key.open_in_place_separate_tag(nonce, header, tag, sealed)
-        };
-        let opened = opened.map_err(|_| invalid_data(rustls::Error::DecryptError))?;
+        let (nonce, place) = (self.receiving.next_nonce(), room.get_mut(..sealed.len()));
+        let fits = place.is_some();
+        let opened = self.receiving.key.open(nonce, header, (sealed, tag), place);
+        let opened = opened.ok_or_else(|| invalid_data(rustls::Error::DecryptError))?;
         // Zeros may follow the type.
         let len = opened.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         match (ContentType::from(opened[len]), &opened[..len]) {
@@ -157,15 +151,14 @@ impl Direction {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(invalid_data("the TLS cipher is not AES-128-GCM"));
         };
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(invalid_data)?);
-        Ok(Self { key, iv: iv.as_ref().try_into().map_err(invalid_data)?, next })
+        Ok(Self { key: Cipher::new(key.as_ref())?, iv: iv.as_ref().try_into().map_err(invalid_data)?, next })
     }
 
     fn next_nonce(&mut self) -> Nonce {
         let number = u128::from(self.next).to_be_bytes();
         self.next += 1;
-        let number = &number[number.len() - NONCE_LEN..];
-        Nonce::assume_unique_for_key(std::array::from_fn(|at| self.iv[at] ^ number[at]))
+        let number = &number[number.len() - self.iv.len()..];
+        std::array::from_fn(|at| self.iv[at] ^ number[at])
     }
 
     fn seal(&mut self, kind: ContentType, clear: &[u8], room: &mut &mut [u8]) -> io::Result<()> {
@@ -173,10 +166,9 @@ impl Direction {
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         header[..HEADER_START.len()].copy_from_slice(&HEADER_START);
         header[HEADER_START.len()..].copy_from_slice(&(body.len() as u16).to_be_bytes());
-        let ((sealed, end), nonce) = (body.split_at_mut(clear.len()), self.next_nonce());
-        self.key
-            .seal_out_of_place_scatter(nonce, Aad::from(header), clear, sealed, &[kind.into()], end)
-            .map_err(io::Error::other)
+        let nonce = self.next_nonce();
+        let sealed = self.key.seal(nonce, header, clear, kind.into(), body);
+        sealed.ok_or_else(|| io::Error::other(rustls::Error::EncryptError))
     }
 }
 
