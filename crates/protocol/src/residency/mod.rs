@@ -679,14 +679,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     fn unreachable_bytes(&mut self, claim: &Claim) -> (u64, u64) {
         let mut lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let (mut cursor, mut leaving) = (claim.cursor(), 0);
+        let mut may_evict = |id, entry: &Entry<P, T>| {
+            let may_evict = claim.may_evict(id, entry);
+            leaving += if !may_evict && entry.is_leaving() { entry.bytes() } else { 0 };
+            may_evict
+        };
         while lacking > 0
-            && let Some(id) = self.table.next(&mut cursor)
+            && let Some(id) = self.table.next_where(&mut cursor, &mut may_evict)
         {
-            let entry = self.table.get(id);
-            match claim.may_evict(id, entry) {
-                true => lacking = lacking.saturating_sub(entry.bytes()),
-                false => leaving += if entry.is_leaving() { entry.bytes() } else { 0 },
-            }
+            lacking = lacking.saturating_sub(self.table.get(id).bytes());
         }
         (lacking, leaving)
     }
@@ -749,12 +750,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     fn next_victim(&mut self, cursor: &mut Cursor, claim: &Claim) -> Option<EntryId> {
-        loop {
-            let id = self.table.next(cursor)?;
-            if claim.may_evict(id, self.table.get(id)) {
-                return Some(id);
-            }
-        }
+        self.table.next_where(cursor, |id, entry| claim.may_evict(id, entry))
     }
 
     fn evict(&mut self, id: EntryId) -> u64 {

@@ -486,12 +486,38 @@ impl<P: Payload, T> Table<P, T> {
 
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
+        self.next_where(cursor, |_, _| true)
+    }
+
+    /// The next one that `suits`. It ranks the queues once for each run of others, such as all that a fetch has pinned.
+    pub(super) fn next_where(
+        &mut self,
+        cursor: &mut Cursor,
+        mut suits: impl FnMut(EntryId, &Entry<P, T>) -> bool,
+    ) -> Option<EntryId> {
+        loop {
+            let (first, queue) = self.next_place(cursor)?;
+            let run = self.queues[queue as usize].range(first..).map(|&place| (place, self.get(place.1)));
+            for (place, entry) in run.take_while(|((used, _), entry)| entry.used == *used) {
+                let does_suit = suits(place.1, entry);
+                if does_suit && place != first {
+                    // Another queue's may come before it.
+                    break;
+                }
+                cursor.passed[queue as usize] = Some(place);
+                if does_suit {
+                    return Some(place.1);
+                }
+            }
+        }
+    }
+
+    fn next_place(&mut self, cursor: &Cursor) -> Option<((u64, EntryId), Queue)> {
         use Queue::{Backed, Named, Reused, Unread, Unwritten};
         if cursor.takes_spares_first {
             for queue in [Queue::Spare, Queue::Replica, Queue::Popular] {
                 if let Some(place) = self.oldest(queue, cursor) {
-                    cursor.passed[queue as usize] = Some(place);
-                    return Some(place.1);
+                    return Some((place, queue));
                 }
             }
         }
@@ -521,8 +547,7 @@ impl<P: Payload, T> Table<P, T> {
             (place, queue) =
                 backed.max_by_key(|it| age(it) * if is_head(it.1) { 1 } else { HEAD_AGEING_DIVISOR })?;
         }
-        cursor.passed[queue as usize] = Some(place);
-        Some(place.1)
+        Some((place, queue))
     }
 
     /// The next of the entries that could be packed, the least recently used first.
