@@ -3,6 +3,7 @@
 //! Its former host answers for all of it until the new one has the last block. That takes a second if it is long, and the
 //! router may send another here meanwhile. The order of use would then evict its end, which is the part still to be sent.
 //! So what has been delivered goes before any other only copy, and a reservation waits for the next delivery.
+//! A chain may only have been read. Its reader [keeps it](Table::note_received) like an only copy all the same.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

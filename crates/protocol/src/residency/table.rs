@@ -130,7 +130,7 @@ pub enum Origin {
 enum Queue {
     Spare,
     Replica,
-    /// These five are kept like only copies, but can be had again. This is a spare that is read often.
+    /// These five are kept like only copies, but can be had again. This is a spare that is read often, or [received](Table::note_received).
     Popular,
     PackableHead,
     Packable,
@@ -375,6 +375,14 @@ impl<P: Payload, T> Table<P, T> {
         if self.get(id).uses < POPULAR_READS {
             self.unfile(id);
             self.edit(id, |entry| entry.used = 0);
+        }
+    }
+
+    /// The entry has come in a long fetch. If it is a chain's, its source may now evict it before any other only copy,
+    /// although no put may ever make this node answer for it. So it is kept as if no other node had it.
+    pub fn note_received(&mut self, id: EntryId) {
+        if self.get(id).was_put() && !self.get(id).is_on_disk {
+            self.edit(id, |entry| entry.uses = entry.uses.max(POPULAR_READS));
         }
     }
 

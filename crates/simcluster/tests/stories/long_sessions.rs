@@ -1,4 +1,4 @@
-//! What a turn sends does not grow with its session.
+//! What a turn sends does not grow with its session, and a long fetch costs nobody a block.
 
 use anyhow::ensure;
 use tensorkeel_simcluster::{Shape, Sim, block, story};
@@ -53,6 +53,32 @@ fn long_searches_that_begin_alike_get_their_own_blocks_also_from_a_restarted_nod
             sim.restart(1);
             sim.ready().await?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_prompt_that_another_host_has_only_read_outlasts_idle_chains_when_both_are_full() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(2).small_chunks().arg("--link-rate=12MB")).await;
+        let chain = |name: u64, len: u64| Vec::from_iter((0..len).map(|at| block(100 * name + at, 32 << 10)));
+        let put_and_read = async |host, blocks: Vec<_>| {
+            let (keys, _): (Vec<_>, Vec<_>) = blocks.iter().cloned().unzip();
+            sim.cache(host).put(blocks).await?;
+            sim.cache(host).resolve(&keys).await.map(|_| keys)
+        };
+        for name in 0..10 {
+            put_and_read(name as usize % 2, chain(name, 32)).await?;
+        }
+        let prompt = put_and_read(0, chain(10, 64)).await?;
+        ensure!(sim.cache(1).resolve(&prompt).await?.len() == 64);
+
+        for (host, name) in [(0, 11), (0, 12), (1, 13), (1, 14)] {
+            put_and_read(host, chain(name, 32)).await?;
+        }
+
+        let view = sim.cache(0).resolve(&prompt).await?;
+        ensure!(view.iter().map(|it| it.data()).eq(chain(10, 64).into_iter().map(|it| it.1)), "{view:?}");
         Ok(())
     });
 }

@@ -29,6 +29,13 @@ impl Memory {
         self.deliveries.clone()
     }
 
+    /// A long fetch of this node has received `chunk`, so its source counts on this copy.
+    pub(in crate::store) fn note_received(&self, chunk: ChunkId) {
+        if let Some(&entry) = self.entries.borrow().get(&chunk) {
+            self.residency.borrow_mut().table.note_received(entry);
+        }
+    }
+
     /// `is_leaving` says whether a session's next turns will be elsewhere, if another node fetches it.
     pub(crate) fn judge_departures_with(&self, is_leaving: impl Fn(&SessionId) -> bool + 'static) {
         self.is_leaving.get_or_init(|| Box::new(is_leaving));

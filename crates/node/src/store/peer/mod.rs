@@ -289,6 +289,9 @@ impl Fetcher {
         match outcome {
             Outcome::Arrived(arrived) => {
                 self.promises.note_origin(&arrived, Origin::Peer, Some(source));
+                if self.promises.began([chunk].into_iter()).is_some() {
+                    self.memory.note_received(chunk);
+                }
                 self.fetched_bytes.update(|bytes| bytes + u64::from(arrived.bytes()));
                 self.settle(chunk, Ok(arrived));
             }
