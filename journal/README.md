@@ -6,7 +6,7 @@ figures come from a busy machine, and only those taken side by side can be compa
 
 ## The main job
 
-Decisions: [where its time goes](the-main-job.md), [tracing a request](tracing-a-request.md), [checking a byte once](checking-a-byte-once.md), [long sessions on two cores](two-cores.md), [the threads of a check](threads-of-a-check.md), [what a moved byte costs](cost-of-a-byte.md), [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [sharing cutoffs](sharing-cutoffs.md), [a backlog of turns](a-backlog-of-turns.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [news of an outage](news-of-an-outage.md), [backing off from the dead](backing-off-from-the-dead.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md), [writes beside reads](writes-beside-reads.md).
+Decisions: [where its time goes](the-main-job.md), [tracing a request](tracing-a-request.md), [checking a byte once](checking-a-byte-once.md), [long sessions on two cores](two-cores.md), [why a byte costs more in the job](memory-is-the-limit.md), [the threads of a check](threads-of-a-check.md), [what a moved byte costs](cost-of-a-byte.md), [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [sharing cutoffs](sharing-cutoffs.md), [a backlog of turns](a-backlog-of-turns.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [news of an outage](news-of-an-outage.md), [backing off from the dead](backing-off-from-the-dead.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md), [writes beside reads](writes-beside-reads.md).
 
 **What its bugs taught.** A slow answer that is taken for "absent" adds load, and [can be wrong](bugs/branch-lets-a-losing-put-win.md). Work on the control thread must be paced, or [heartbeats queue behind it](bugs/resolve-flood-freezes-the-node.md).
 
