@@ -134,7 +134,6 @@ impl<const PARTS: usize> SharedPass<PARTS> {
 /// What each of these rounds adds to a state. They are read side by side.
 #[inline]
 #[target_feature(enable = "avx2")]
-#[expect(clippy::needless_range_loop, reason = "iterators are not inlined here in a build without LTO")]
 fn sums<const N: usize>(rounds: [&Round; N], secret: &Secret, last_key: usize) -> [Words; N] {
     let zeros = [[_mm256_setzero_si256(); 2]; N];
     let (mut products, mut words) = (zeros, zeros);
