@@ -44,11 +44,19 @@ Seed 2, all in one sitting.
 | **ring's cipher where there is vector AES but no AVX-512** | 25 s with TLS, with the row above: 10,503 to 7,699 ms, and the nodes' 290 ms a turn to 251. Both missed about 5,000 blocks | Kept. aws-lc has no code for those processors. The cipher's time halves, but a copy now waits for memory instead |
 | The search for victims ranks its queues once for a run of pinned chunks | Not measured by itself. No function of it had reached 3 ms a second in the profile by keys | Kept. It is still linear in the run, at one load for each chunk. A constant needs word of each unpinning |
 | The whole node at niceness -10 | Sessions: 2,312 to **2,953**, with four takeovers. By keys: 3,699 to **8,369** | Dropped. Fetches took a third of the time, but checks starved, and their views kept memory |
-| **No chain moves from a node to which long conversations come** | By keys at that niceness, and with no chain moving at all: 8,369 to **2,595**. The next table has it with defaults | Kept |
+| [No chain moves from a node to which long conversations come](no-moves-of-chains.patch) | By keys at that niceness, and with no chain moving at all: 8,369 to **2,595**. The next table has it with defaults | **Not applied** |
 
 **By keys, hosts were moving chains for nothing.** A log of one run showed 36 GB of migrations, and 286 reservations that waited for memory, for up to 1.7 s. Sessions had none.
 The cause is read from the code. A conversation that has left stays an only copy on its former host until its next put has landed, and for good if that put began another chain. So memory seemed full of only copies, and peers with spares seemed empty.
-Now a node that has had a large fetch within ten seconds evicts its oldest chains at once. The price is that such a node also evicts a live one where a move could have saved it. Sessions move as before.
+With the patch, a node that has had a large fetch within ten seconds evicts its oldest chains at once. These ran on another machine, with defaults.
+
+| by keys: `tail_ms`; missed blocks | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| c8468420 | not run; 5,167 and 3,770 elsewhere | 6,664; 5,083, while the machine lost some processor time | 5,634; 9,183 |
+| all that was kept, and the patch | **10,156; 48,894** | **2,297; 310**, with four takeovers | 4,485; 2,030 |
+
+So keys can cost what sessions do, but seed 1 lost live conversations, probably where a move had saved them. The copies that [a reader now keeps](#a-chain-that-was-only-read) may have added to that.
+The mend should make what has left a spare, so that only live chains are ever moved or waited for. Without the patch, seed 2 had 3,699 ms and missed 2,230 blocks in the first sitting.
 
 **In vain,** each within the noise of a bare fetch on two cores an end (0.34 to 0.43 s/GB, in two runs): 2 or 4 lanes, pinned threads, `SCHED_BATCH`, `splice`, pieces of 2 MiB and `SO_RCVLOWAT`.
 Receiving in place, reads of 64 KiB and socket buffers of 256 KiB were worse. Reads of 512 KiB and socket buffers of 4 MiB each gave 7 to 15% more bytes a second, and were not tried in the job.
@@ -66,15 +74,33 @@ Only the last is worth much, and it needs the time at which the engine got the t
 ## A chain that was only read
 
 An independent tester (a model) lost a hot prompt without any fault. Its host had sent it to a long fetch, and so evicted it first. The reader never put after it, held it as a spare, and evicted it first too.
-The source cannot tell a read from a move until the put comes, and by then it may have needed the memory. So the reader now keeps such a chain like an only copy.
+The source cannot tell a read from a move until the put comes, and by then it may have needed the memory. So the reader now keeps such a chain like an only copy. What that costs `agents` by keys was not measured by itself.
 
 ## Where the time goes
 
-TABLE
+These are the last sitting's, with the patch, which concerns only chains. Each is one run. The limit is `floor_ms`, the slowest 1% by the wire time of blocks that their hosts never held.
+
+| ms | | wait | queue | open | resolve | check | append |
+|---|---|---|---|---|---|---|---|
+| sessions, seed 1, limit 424 | median | 134 | 9 | 11 | 10 | 68 | 35 |
+| | slowest 1% | **2,560** | 1,526 | 26 | 642 | 350 | 16 |
+| | a host's own: half | 2,318 | 1,245 | 7 | 789 | 473 | 8 |
+| | 90% and last | 3,014 | 2,054 | 48 | 1,083 | 549 | 16 |
+| by keys, seed 2, limit 313 | median | 118 | 1 | 0 | 11 | 76 | 30 |
+| | slowest 1% | 2,297 | 2 | 0 | 1,862 | 366 | 66 |
+| | a host's own: half | 2,122 | 2 | 0 | 1,674 | 435 | 86 |
+| | 90% and last | 2,840 | 10 | 0 | 2,456 | 643 | 145 |
+
+| hosts up to the 90% | processors busy | node's cores: control; payload | control waits for a core | sending | the slowest 1% waited in the node, ms |
+|---|---|---|---|---|---|
+| sessions | 53% | 0.07; 0.48 | 25% | 7% | sources 650, admission 55 |
+| by keys | 48% | 0.07; 0.38 | 22% | 6% | sources 1,802, admission 332 |
+
+**The last are last** as before: the longest sessions change host while another comes or goes there, and their next turns each check all of them. **The tail with sessions has not moved.**
 
 ## What stands in the way
 
-- **The machine's memory.** The longest session has 7.9 GB. Under the job's load its fetch takes two cores 1.4 s, and each check of it 0.4 s. Twice the floor is out of reach here over TCP.
+- **The machine's memory.** The longest session has 7.9 GB. Under the job's load its fetch takes two cores 1.4 s, and each check of it 0.4 s. Twice the floor seems out of reach here over TCP.
   Checking on the GPU would remove half of the hosts' work and most of the traffic to memory.
 - **By keys, a request misses what its predecessor has yet to put,** whenever that takes over a second. Only shorter turns would end that.
 - **TLS** costs 1.2 s/GB at both ends together on this machine, of which the cipher is now under a quarter. The rest is copies.
