@@ -32,3 +32,6 @@ Other calls to it took 1.5 to 2 s, and a handover 3 s. Ordinary calls took 0.1 t
 
 The check's load, seed and judge are unchanged. It now runs the optimised build, and a guest gets up to eight processors, where it would have had two. That build has no debug assertions, which the other guests' tests and the three checks on the host keep.
 The judge still cannot tell such a saturated cluster from a wrong fallback.
+
+**That was not enough.** On eight idle cores it failed again, with one such turn during a SIGTERM, and calls still took 0.1 to 0.9 s.
+The question for one machine of 32 cores: does the guest keep up, and the check pass, with more processors?
