@@ -18,8 +18,8 @@ T = TypeVar("T")
 # Only a bug takes this long, even on a busy machine.
 TIMEOUT = 300
 BOOT_TIMEOUT = 90
-# A check runs a whole cluster with its etcd in one guest, while the other guests are idle.
-PROCESSORS = min(len(os.sched_getaffinity(0)), 8)
+CORES = len(os.sched_getaffinity(0))
+PROCESSORS = min(CORES, 8)
 END = "--- exit status "
 PR_SET_PDEATHSIG = 1
 # A packet of Soft-RoCE then carries 4 KiB.
@@ -33,12 +33,17 @@ class Guest:
     """`eth0` is on the network that all share. Each of its `rails` is a cable with an RDMA device."""
 
     def __init__(
-        self, number: int, initramfs: Path, shared: list[socket.socket], rails: list[socket.socket]
+        self,
+        number: int,
+        initramfs: Path,
+        processors: int,
+        shared: list[socket.socket],
+        rails: list[socket.socket],
     ) -> None:
         self.number, self.address, self.rails = number, f"192.0.2.{number}", range(1, 1 + len(rails))
         self.console = initramfs.with_name(f"console-{number}")
         command = image.unpacked(image.DEBIAN / "usr/bin/qemu-system-x86_64")
-        command += ["-accel", "tcg,thread=multi", "-cpu", "Nehalem", "-smp", str(PROCESSORS), "-m", "3G"]
+        command += ["-accel", "tcg,thread=multi", "-cpu", "Nehalem", "-smp", str(processors), "-m", "3G"]
         command += ["-nodefaults", "-no-user-config", "-display", "none", "-no-reboot"]
         command += [
             part for it in ["seabios", "qemu"] for part in ["-L", str(image.DEBIAN / "usr/share" / it)]
@@ -136,10 +141,10 @@ class Guest:
         return output.decode(errors="replace")
 
 
-def boot(initramfs: Path) -> list[Guest]:
+def boot(initramfs: Path, processors: int = PROCESSORS) -> list[Guest]:
     """Under emulation the kernel now and then hangs before it starts any program, so it gets more tries."""
     for _ in range(3):
-        guests = _power_on(initramfs)
+        guests = _power_on(initramfs, processors)
         if all(guest.has_booted() for guest in guests):
             for guest in guests:
                 guest.set_up()
@@ -149,13 +154,13 @@ def boot(initramfs: Path) -> list[Guest]:
     raise AssertionError(f"the guests do not boot: see the consoles in {initramfs.parent}")
 
 
-def _power_on(initramfs: Path) -> list[Guest]:
+def _power_on(initramfs: Path, processors: int) -> list[Guest]:
     """Two hosts with two rails between them, and a third with no device."""
     (a, to_a), (b, to_b), (a1, b1), (a2, b2) = cables = [socket.socketpair() for _ in range(4)]
     guests = [
-        Guest(1, initramfs, [a], [a1, a2]),
-        Guest(2, initramfs, [b], [b1, b2]),
-        Guest(3, initramfs, [to_a, to_b], []),
+        Guest(1, initramfs, processors, [a], [a1, a2]),
+        Guest(2, initramfs, processors, [b], [b1, b2]),
+        Guest(3, initramfs, processors, [to_a, to_b], []),
     ]
     for end in (end for cable in cables for end in cable):
         end.close()

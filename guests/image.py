@@ -28,8 +28,6 @@ PROGRAMS = {
     ("tensorkeel_node", True): "node_tests",
     ("transport", True): "transport_tests",
 }
-# The command of `make build`.
-OPTIMISED = CHECKOUT / ".venv/bin/tensorkeel"
 
 
 def unpacked(program: Path) -> list[str]:
@@ -56,7 +54,7 @@ def compile_programs() -> dict[str, Path]:
     output = subprocess.run(command, cwd=CHECKOUT, check=True, stdout=subprocess.PIPE).stdout
     built = [message for message in map(json.loads, output.splitlines()) if message.get("executable")]
     paths = {(it["target"]["name"], it["profile"]["test"]): Path(it["executable"]) for it in built}
-    return {"optimised": OPTIMISED} | {name: paths[target] for target, name in PROGRAMS.items()}
+    return {name: paths[target] for target, name in PROGRAMS.items()}
 
 
 def build(programs: dict[str, Path], folder: Path) -> Path:

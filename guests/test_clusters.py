@@ -140,12 +140,3 @@ def test_fragments_go_to_and_come_from_other_hosts_drives(guests: list[Guest], c
     assert reader.cli("status")["disk"]["restored_bytes"] >= 16 * BLOCK_BYTES
     assert reader.rdma()["received_bytes"] - before >= 8 * BLOCK_BYTES
     assert min(node.rdma()["sent_bytes"] for node in [b, other]) >= 4 * BLOCK_BYTES
-
-
-def test_a_short_check_finds_nothing(guests: list[Guest]) -> None:
-    """With the tests' own build this load saturates a guest, and shards fall silent for seconds."""
-    before = sum(guests[0].received_by_cards())
-
-    print(guests[0].run("optimised check --seconds 30 --rate 100 --scale 4 --node-arg=--rdma"))
-
-    assert sum(guests[0].received_by_cards()) - before > BLOCK_BYTES

@@ -170,12 +170,17 @@ async fn the_heap_follows_the_chunks_and_freed_sessions_leave_nothing_in_it() ->
         cluster.nothing_is_left().await.map(|()| full)
     };
     // The first round sizes the tables.
-    let (full, emptied) = (come_and_go(0).await?, heap_bytes().await?);
+    let full = come_and_go(0).await?;
+    // What a node keeps for a few seconds would otherwise hide a leak of its size.
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    let emptied = heap_bytes().await?;
     assert!(full.chunks == 300 && full.heap_bytes > emptied + 300 * 200, "{full:?}, and then {emptied}");
 
     for round in 1..=8 {
         come_and_go(round).await?;
     }
 
-    eventually("the heap is as it was", async || Ok(heap_bytes().await? < emptied + 8 * 300 * 16)).await
+    // A shard remembers the hashes of the names that it has freed lately.
+    let limit = emptied + 8 * 300 * (16 + size_of::<tensorkeel_core::KeyId>() as u64);
+    eventually("the heap is as it was", async || Ok(heap_bytes().await? < limit)).await
 }
