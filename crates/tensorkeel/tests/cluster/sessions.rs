@@ -180,7 +180,7 @@ async fn the_heap_follows_the_chunks_and_freed_sessions_leave_nothing_in_it() ->
         come_and_go(round).await?;
     }
 
-    // A shard remembers the hashes of the names that it has freed lately.
-    let limit = emptied + 8 * 300 * (16 + size_of::<tensorkeel_core::KeyId>() as u64);
+    // A shard remembers the names that it has freed lately, in 18 bytes each.
+    let limit = emptied + 8 * 300 * (18 + 16);
     eventually("the heap is as it was", async || Ok(heap_bytes().await? < limit)).await
 }
