@@ -30,8 +30,19 @@ Four files at once, beside compilers, ran out of memory. The file with two ranks
 It failed on 32 cores with five turns that "fell back although their shard could answer". We had suspected [the news of outages](news-of-an-outage.md), but each case that was printed shows a shard that really was silent for over a second.
 Other calls to it took 1.5 to 2 s, and a handover 3 s. Ordinary calls took 0.1 to 1 s, so the guest was saturated. The judge knows only stalls of 200 ms, and [saw no cause](bugs/slow-handover-makes-turns-fall-back.md).
 
-The check's load, seed and judge are unchanged. It now runs the optimised build, and a guest gets up to eight processors, where it would have had two. That build has no debug assertions, which the other guests' tests and the three checks on the host keep.
-The judge still cannot tell such a saturated cluster from a wrong fallback.
+So it was given the optimised build, and eight processors where it would have had two.
 
 **That was not enough.** On eight idle cores it failed again, with one such turn during a SIGTERM, and calls still took 0.1 to 0.9 s.
 The question for one machine of 32 cores: does the guest keep up, and the check pass, with more processors?
+With 24 it passed five runs of five, each of which took the guest about 600 s of processor time. So it now has 24, and is skipped under 32 cores. Its load, seed and judge are unchanged.
+
+That avoids the saturation, and mends nothing. The optimised build has no debug assertions, and the tests' own was not tried with 24 processors.
+In three of the four cases that were printed, the turn fell back 0.1 to 1.1 s after its shard's new token. Counting silence from that token is the next thing to try.
+
+## Two tests that rested on timing
+
+Both failed in the first whole run. An independent reviewer (a model) read the replacements.
+
+- **Sessions with one prompt** were sought by their last keys at once, although the index promises those within a second. It failed 2 runs of 9, and now waits for that second.
+- **The heap after 2,400 frees** might grow by 16 bytes for each. It really grows by 17.5, which fits the names that a shard remembers, up to 16,384. It had passed because its baseline still held what a node keeps for a few seconds.
+  The baseline is now taken at rest, and the bound allows for those names.

@@ -104,3 +104,14 @@ These are the last sitting's, with the patch, which concerns only chains. Each i
   Checking on the GPU would remove half of the hosts' work and most of the traffic to memory.
 - **By keys, a request misses what its predecessor has yet to put,** whenever that takes over a second. Only shorter turns would end that.
 - **TLS** costs 1.2 s/GB at both ends together on this machine, of which the cipher is now under a quarter. The rest is copies.
+
+## All changes together
+
+c8468420 and 0914facb ran alternately on 32 cores without AVX-512, in release builds of 16 units. No turn failed, and no block was wrong. The first run, by keys at c8468420, was on a cold machine.
+
+| seeds 1 to 3 | `tail_ms` before | after | missed blocks before | after |
+|---|---|---|---|---|
+| sessions | 2,755; 1,805; 2,851 | 1,725; 1,896; 2,634 | 0 | 0 |
+| by keys | 10,488; 5,234; 3,765 | 6,192; 3,624; 5,771 | 42,658; 7,329; 1,820 | 18,193; 1,020; 3,250 |
+
+Neither difference is larger than the spread.

@@ -77,9 +77,9 @@ async fn each_of_many_sessions_with_one_prompt_is_found_whether_forked_or_writte
             .append(blocks(own(session + 16), 64))
             .await?;
     }
-    cluster.caches[0].free("prompt").await?;
     // Only a session's first key is promised at once, and these share theirs.
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.caches[0].free("prompt").await?;
 
     for session in 0..16 {
         let cache = &cluster.caches[(session as usize + 3) % 8];

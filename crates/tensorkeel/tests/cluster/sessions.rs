@@ -170,11 +170,11 @@ async fn the_heap_follows_the_chunks_and_freed_sessions_leave_nothing_in_it() ->
         cluster.nothing_is_left().await.map(|()| full)
     };
     // The first round sizes the tables.
-    let full = come_and_go(0).await?;
+    let (full, emptied) = (come_and_go(0).await?, heap_bytes().await?);
+    assert!(full.chunks == 300 && full.heap_bytes > emptied + 300 * 200, "{full:?}, and then {emptied}");
     // What a node keeps for a few seconds would otherwise hide a leak of its size.
     tokio::time::sleep(std::time::Duration::from_secs(7)).await;
     let emptied = heap_bytes().await?;
-    assert!(full.chunks == 300 && full.heap_bytes > emptied + 300 * 200, "{full:?}, and then {emptied}");
 
     for round in 1..=8 {
         come_and_go(round).await?;
