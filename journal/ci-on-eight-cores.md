@@ -46,3 +46,5 @@ Both failed in the first whole run. An independent reviewer (a model) read the r
 - **Sessions with one prompt** were sought by their last keys at once, although the index promises those within a second. It failed 2 runs of 9, and now waits for that second.
 - **The heap after 2,400 frees** might grow by 16 bytes for each. It really grows by 17.5, which fits the names that a shard remembers, up to 16,384. It had passed because its baseline still held what a node keeps for a few seconds.
   The baseline is now taken at rest, and the bound allows for those names.
+
+A third, which has a lost put explained, failed about one run in twenty under load. It asked after the holder's restart, when the empty chain may be freed already. Asking sooner and asking again did not help, so it now asks while the holder is down.

@@ -117,15 +117,15 @@ async fn each_cause_of_a_miss_is_told_apart() -> Result<()> {
 
     let is_listed = async || Ok(cluster.caches[1].prefix_len(keys(40..44)).await? == 4);
     eventually("the put can be found", is_listed).await?;
-    cluster.restart(0, Disk::Same).await?;
-    // The key is unlisted for a moment if its shard has changed hands, and for good once the empty chain is freed.
-    eventually("the put is listed again", async || {
-        traced("probe").resolve(keys(40..44)).await?;
-        let told = explain(&cluster, 1, &["request", "probe"]).await;
+    // Once its host is back, the empty chain may be freed at any time. Until then only a takeover hides the key.
+    cluster.kill(0).await?;
+    eventually("the put is listed and lost", async || {
+        traced("gone").resolve(keys(40..44)).await?;
+        let told = explain(&cluster, 1, &["request", "gone"]).await;
         Ok(told.is_ok_and(|it| it.contains("the first was stored")))
     })
     .await?;
-    traced("gone").resolve(keys(40..44)).await?;
+    cluster.restart(0, Disk::Same).await?;
     take_turn(&traced("lost"), "lost", &keys(30..34)).await?;
     told("lost", &["missed 4 blocks: the first was stored", "host-0 (since restarted) lost its memory"])
         .await?;
