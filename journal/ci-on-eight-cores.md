@@ -48,3 +48,8 @@ Both failed in the first whole run. An independent reviewer (a model) read the r
   The baseline is now taken at rest, and the bound allows for those names.
 
 A third, which has a lost put explained, failed about one run in twenty under load. It asked after the holder's restart, when the empty chain may be freed already. Asking sooner and asking again did not help, so it now asks while the holder is down.
+
+## The whole run
+
+With the libraries built already, the builds took 12 minutes, the guests 6, and the tests of Rust, Python and the upgrade 13. The engines reached their last files after 26.
+There three files that spawn ran side by side, beside a linter, and the machine ran out of memory. So those now run after the others, two at a time.
