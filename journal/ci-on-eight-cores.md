@@ -52,4 +52,4 @@ A third, which has a lost put explained, failed about one run in twenty under lo
 ## The whole run
 
 With the libraries built already, the builds took 12 minutes, the guests 6, and the tests of Rust, Python and the upgrade 13. The engines reached their last files after 26.
-There three files that spawn ran side by side, beside a linter, and the machine ran out of memory. So those now run after the others, two at a time.
+There three files that spawn ran side by side, beside a linter, and the machine ran out of memory. So those now run after the others, two at a time. The two largest filled the memory even by themselves, and so run alone.
