@@ -33,7 +33,7 @@ Messages to a host that refuses never leave, and are not counted.
 | all messages, before | 31,188 | 62,026 | 34,735 | 67,152 | 36,019 |
 | now | 31,188 | 57,399 | 28,982 | 63,731 | 31,292 |
 
-The calm column has four more hosts that send. **It has not run on a fleet.**
+The calm column has four more hosts that send. It has since [run on a fleet](a-third-fleet.md).
 
 ## The price
 
