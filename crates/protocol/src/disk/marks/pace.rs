@@ -16,7 +16,7 @@ const TIME_PER_MARK: Duration = Duration::from_millis(15);
 /// and for each owner,
 const TIME_PER_OWNER: Duration = Duration::from_millis(100);
 /// and this much more for each beyond [`FEW_OWNERS`], since a question then costs more than the few marks that it brings,
-const TIME_PER_FURTHER_OWNER: Duration = Duration::from_millis(250);
+const TIME_PER_FURTHER_OWNER: Duration = Duration::from_millis(360);
 /// or else this fraction of the time for which nothing has been freed.
 const STRETCH_DIVISOR: u32 = 4;
 /// A round accepts states that are older than its start by this fraction of the pause before it.
@@ -27,7 +27,7 @@ const WRITTEN_DIVISOR: u64 = 8;
 const NEARLY_FULL_DIVISOR: u64 = 4;
 /// once this fraction has been written. One eviction frees as much.
 const WRITTEN_WHEN_FULL_DIVISOR: u64 = 64;
-/// Every holder asks every owner. So the time for owners beyond this many is waited for, whatever has been written.
+/// Every holder asks every owner. So the further time for those beyond this many is waited for, whatever has been written.
 const FEW_OWNERS: usize = 16;
 
 /// When the round after one is due.
@@ -49,7 +49,7 @@ impl RoundPace {
         let work =
             TIME_PER_MARK * marks as u32 + TIME_PER_OWNER * owners as u32 + TIME_PER_FURTHER_OWNER * further;
         let period = work.max(calm / STRETCH_DIVISOR).clamp(MIN_PERIOD, MAX_PERIOD);
-        let least_period = period.min(TIME_PER_OWNER * further);
+        let least_period = period.min(TIME_PER_FURTHER_OWNER * further);
         Self { period, least_period, written_bytes, capacity_bytes }
     }
 
@@ -143,7 +143,7 @@ mod tests {
 
         let is_due = |seconds| pace.wait(Duration::from_secs(seconds), CAPACITY, CAPACITY).is_none();
 
-        assert_eq!([1, 11, 12].map(is_due), [false, false, true]);
+        assert_eq!([1, 39, 40].map(is_due), [false, false, true]);
     }
 
     #[test]
