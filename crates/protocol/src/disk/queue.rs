@@ -52,6 +52,8 @@ pub struct WriteQueue<B> {
     is_hurried: bool,
     /// Turns wait for the memory that batches pin.
     is_memory_short: bool,
+    /// The stripe of the last batch and when that was taken, if it was small.
+    last_small: Option<(Stripe, Time)>,
 }
 
 /// A chunk to write.
@@ -111,6 +113,7 @@ impl<B> WriteQueue<B> {
             debt_bytes: 0,
             is_hurried: false,
             is_memory_short: false,
+            last_small: None,
         }
     }
 
@@ -160,8 +163,11 @@ impl<B> WriteQueue<B> {
     /// Whether `bytes` more may be meant for `stripe`, and not for this node's own group.
     ///
     /// A batch costs a write on each holder, however small it is. Small appends to many groups would be a batch each.
-    pub fn has_batch_for(&self, bytes: u64, stripe: Stripe) -> bool {
-        bytes >= MIN_BATCH_BYTES || self.waiting.back().is_none_or(|(_, it)| it.chunk.stripe == Some(stripe))
+    /// While they keep coming, the queue is empty only by chance, and the next batch is taken to be like the last.
+    pub fn has_batch_for(&self, now: Time, bytes: u64, stripe: Stripe) -> bool {
+        let recent = self.last_small.filter(|(_, at)| now.since(*at) < LINGER).map(|(it, _)| it);
+        let gathering = self.waiting.back().map_or(recent, |(_, it)| it.chunk.stripe);
+        bytes >= MIN_BATCH_BYTES || gathering.is_none_or(|it| it == stripe)
     }
 
     /// Whether the drives have not kept up for so long that waiting for them is of no use.
@@ -237,6 +243,7 @@ impl<B> WriteQueue<B> {
         }
         self.waiting_bytes -= bytes;
         self.is_hurried &= !self.waiting.is_empty();
+        self.last_small = stripe.filter(|_| bytes < MIN_BATCH_BYTES).map(|it| (it, now));
         self.batches += 1;
         self.taken_bytes += bytes;
         Some(batch)

@@ -160,6 +160,19 @@ mod writers {
     }
 
     #[test]
+    fn between_two_small_batches_only_a_large_append_keeps_to_another_group() {
+        let (mut queue, [own, other]) = (WriteQueue::new(40 << 20), [0, 1].map(|it| stripe_of(node(it).key)));
+        assert_ne!(own, other);
+        queue.push(at(0.0), chunk(0, 100), reference("s", 1, 0), ());
+        queue.take(at(1.0), false).unwrap();
+
+        let allows = |(seconds, bytes, stripe)| queue.has_batch_for(at(seconds), bytes, stripe);
+
+        let appends = [(1.5, 100, own), (1.5, 100, other), (1.5, 1 << 20, other), (2.0, 100, other)];
+        assert_eq!(appends.map(allows), [true, false, true, true]);
+    }
+
+    #[test]
     fn batches_pin_only_an_eighth_of_a_memory_that_is_short() {
         let mut queue = WriteQueue::new(40 << 20);
         (0..20).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));

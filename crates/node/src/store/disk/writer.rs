@@ -222,7 +222,7 @@ impl Writer {
 
     /// See [`WriteQueue::has_batch_for`].
     pub(super) fn has_batch_for(&self, bytes: u64, stripe: Stripe) -> bool {
-        self.queue.borrow().has_batch_for(bytes, stripe)
+        self.queue.borrow().has_batch_for(self.clock.now(), bytes, stripe)
     }
 
     /// `chunks` have stripes, and their references are all of one session.
