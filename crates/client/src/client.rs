@@ -288,6 +288,12 @@ impl Client {
         connection.wire.send_now();
     }
 
+    /// The same for one that can wait for another to carry it.
+    pub(crate) fn tell_later(&self, request: Request) {
+        let connection = self.endpoint.current.lock().clone();
+        connection.wire.post_later(request);
+    }
+
     /// A call that changes something and is answered by [`Response::Done`].
     pub(crate) async fn command(&self, request: Request) -> Result<()> {
         answered!(self.call(request, Effect::Writes).await?, Response::Done => ())

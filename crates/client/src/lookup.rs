@@ -70,7 +70,12 @@ impl NamedRequest {
 impl Drop for NamedRequest {
     fn drop(&mut self) {
         if self.client.leads() {
-            self.client.tell(JointRequest::End(self.name).by(self.client.member));
+            let end = JointRequest::End(self.name).by(self.client.member);
+            // Only a rank that waits for a lookup which was left out needs this, and most requests make just one.
+            match self.asked.get_mut().is_empty() {
+                true => self.client.tell(end),
+                false => self.client.tell_later(end),
+            }
         }
     }
 }

@@ -182,6 +182,11 @@ impl Wire {
         self.post_within(&mut self.state.lock(), request, LINGER);
     }
 
+    /// The same for one that hardly anybody waits for. It leaves with the next release at the latest.
+    pub(crate) fn post_later(&self, request: Request) {
+        self.post_within(&mut self.state.lock(), request, LONG_LINGER);
+    }
+
     /// Ends the pin of `view`: with the next call, or else the sooner the more memory is at stake.
     ///
     /// If the engine has told which blocks it `loaded`, the node is told how many.
