@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::copies::SessionCopy;
+use tensorkeel_protocol::copies::{Held, SessionCopy};
 use tensorkeel_protocol::disk::PING_INTERVAL;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -64,7 +64,9 @@ impl Holdings {
     }
 
     /// The chunks of `session` that are in memory, and that the drives are taken to have.
-    fn taken_for_written(&self, session: &SessionId) -> Vec<ChunkRef> {
+    ///
+    /// Of those up to `seen`, it gives only the last in each group.
+    fn taken_for_written(&self, session: &SessionId, seen: Option<ChunkId>) -> Vec<ChunkRef> {
         let (memory, has_budget) = (self.store.memory(), self.store.disks().has_budget());
         // What a budget has withheld is offered to it with the next append.
         let is_written = |it: &ChunkRef| {
@@ -72,10 +74,17 @@ impl Holdings {
                 && memory.due_in(it.id).is_none()
                 && !(has_budget && memory.is_unconfirmed(it.id))
         };
-        let of_copy = |copy: &SessionCopy<Cached>| {
-            copy.chunks().iter().filter(|it| is_in_memory(it)).map(|it| it.chunk).filter(is_written).collect()
-        };
-        self.with_copy(session, of_copy).unwrap_or_default()
+        let (mut chunks, mut sampled) = (Vec::new(), HashSet::default());
+        self.with_copy(session, |copy| {
+            for held @ Held { chunk, .. } in copy.chunks().iter().rev() {
+                if !sampled.contains(&chunk.stripe) && is_in_memory(held) && is_written(chunk) {
+                    sampled.extend((Some(chunk.id) == seen || !sampled.is_empty()).then_some(chunk.stripe));
+                    chunks.push(*chunk);
+                }
+            }
+        });
+        chunks.reverse();
+        chunks
     }
 }
 
@@ -101,18 +110,13 @@ impl Sessions {
         let Some(Look { pause, seen, at, .. }) = holdings.looks.last.borrow().get(&session).copied() else {
             return;
         };
-        let chunks = holdings.taken_for_written(&session);
-        let (old, new) =
-            chunks.split_at(chunks.iter().rposition(|it| Some(it.id) == seen).map_or(0, |at| at + 1));
-        let mut stripes = HashSet::default();
-        let sample =
-            Vec::from_iter(old.iter().rev().filter(|it| stripes.insert(it.stripe)).chain(new).copied());
+        let sample = holdings.taken_for_written(&session, seen);
         let doubtful = store.disks().doubtful_since(&sample, at);
         let (pause, seen, at) = if !sample.is_empty() && doubtful.is_empty() {
             (PING_INTERVAL, seen, at)
         } else if let Some(at) = store.disks().seem_to_have(&doubtful).await {
-            (PAUSE, chunks.last().map(|it| it.id), at)
-        } else if let Some(lacking) = store.disks().lost(&holdings.taken_for_written(&session)).await {
+            (PAUSE, sample.last().map(|it| it.id), at)
+        } else if let Some(lacking) = store.disks().lost(&holdings.taken_for_written(&session, None)).await {
             lacking.iter().for_each(|it| store.memory().set_on_disk(it.id, false));
             self.backfill(&session);
             ((2 * pause).clamp(PAUSE, MAX_PAUSE), None, at)
