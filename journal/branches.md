@@ -32,9 +32,23 @@ A second look found three more, all without a fault.
 
 One rule replaces the first two: a tail makes way only from this host's memory, and counts as lost only if no holder and no drive can describe it. Otherwise the new blocks are the branch.
 That alone made a conversation that is shed and computed again branch at every turn, as the tester showed. So an append that has the keys of all that it replaces still does so.
-One that stores them in several appends, as vLLM does beyond 32 MiB, looks like a sub-agent and branches. Its next turns then miss until one waits for the fetch, since a session's missed blocks are taken only in its versions. That is not mended.
+One that stores them in several appends, as vLLM does beyond 32 MiB, looks like a sub-agent and branches.
 For the third, the chunk's back is copied. Keeping that copy in memory only would save the wear of writing dropped reasoning twice, but an eviction would then cut the branch off at its first block. So it is written. That wear is not measured.
 An anchor would have cost no copy, but the next rewind is a truncate too, and would have removed the branch.
+
+## A conversation that is stored again in several appends
+
+Its later turns all missed on that host, since what a session lists was taken only in the session's versions. No rule for one append can mend that: the first of them is the same as that of a sub-agent with a long shared prompt.
+
+| option | why not |
+|---|---|
+| Replace if the append's keys agree as far as it goes | That sub-agent erases its parent |
+| The turn tells the node its prompt's key at the session's end | Most chats rewind a little, and so lack that key. They would still miss at every turn |
+| **A branching turn takes any version of what its session cannot give** | Chosen |
+
+So the blocks are a branch for one turn. The next finds them by their keys, and its append brings them all at once, which the rule for one append then judges. Nothing new decides a removal.
+After a shed it looks only at what its own host has. That costs a shed turn one search by keys, as an ordinary turn has at its end.
+A conversation that has also rewound stays a branch, with its hits, until the listed blocks arrive or are lost. Until then a turn on another host that sheds them too computes them again.
 
 ## What it costs, and what is not built
 

@@ -238,7 +238,8 @@ impl Turn {
     /// The longest prefix of `prompt` that can be had, pinned in local memory.
     ///
     /// It comes from the session, as far as that agrees with the prompt, and then from whatever has those keys.
-    /// Blocks that the session lists and has lost are taken from elsewhere only in the same versions.
+    /// Blocks that the session lists and has lost are taken from elsewhere only in the same versions, unless the turn is
+    /// [branching](Self::branching).
     pub async fn resolve(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         self.resolve_early(prompt, u32::MAX).await
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::{Prompt, Turn, stretch};
-use crate::Blocks;
+use crate::{Blocks, FetchLimit};
 
 /// How long hosts that may have nothing to do with the turn can keep it waiting.
 const COUNT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -38,18 +38,30 @@ impl Turn {
         (all.len() > found).then(|| all.after(found))
     }
 
-    /// The blocks of `prompt` from position `from` on, if `listed` says that the session has lost those.
+    /// The blocks of `prompt` from position `from` on, if `listed` says that the session cannot give those.
     ///
-    /// Keys find any version, and where a session lists a block a turn must give that very one.
+    /// Keys find any version, and where a session lists a block a turn must give that very one. A branching turn takes
+    /// any: an earlier one may have computed them again, and its first append could not be told from a sub-agent's.
+    /// Its next append then brings them all at once, and so can replace those that are listed.
     pub(super) async fn resolve_lost(
         &self,
         listed: &Blocks,
         prompt: &(impl Prompt + ?Sized),
         from: u32,
     ) -> Option<Blocks> {
-        let has_lost = listed.missed() > 0 && listed.arriving() == 0 && !listed.shed();
-        let session = has_lost.then(|| self.session())??;
+        let session = (listed.missed() > 0 && listed.arriving() == 0).then(|| self.session())??;
+        let client = &self.cache.client;
+        if listed.shed() {
+            // Its time for fetching is up.
+            let here =
+                client.branches.then(|| client.with_fetch_limit(Some(FetchLimit::fixed(Duration::ZERO))))?;
+            let found = Box::pin(self.with_client(here).resolve_keys(prompt, from, 0)).await;
+            return found.ok().filter(|it| !it.is_empty());
+        }
         let found = Box::pin(self.resolve_in_others(prompt, from)).await?;
+        if client.branches {
+            return Some(found);
+        }
         let count = Box::pin(session.agreeing(from, &found)).await.ok().filter(|count| *count > 0)?;
         Some(found.cut(count, found.missed() + found.len() - count, 0, false))
     }

@@ -7,6 +7,8 @@ use anyhow::Result;
 use tensorkeel_client::{FetchLimit, Key, Turn};
 use tensorkeel_simcluster::{Shape, Sim, blocks, key, story};
 
+const NO_FETCH: FetchLimit = FetchLimit::fixed(Duration::ZERO);
+
 fn keys(parts: &[Range<u64>]) -> Vec<Key> {
     parts.iter().cloned().flatten().map(key).collect()
 }
@@ -20,6 +22,26 @@ async fn finish(turn: &Turn, parts: &[Range<u64>]) -> Result<u32> {
     let found = turn.resolve(&keys(parts)[..]).await?.len();
     let all = parts.iter().cloned().flat_map(blocks);
     turn.append(found, all.skip(found as usize).collect()).await?;
+    Ok(found)
+}
+
+/// A turn of an engine that waits for no fetch, computes other bytes than any before, and stores `step` blocks at a time.
+async fn compute(sim: &Sim, host: usize, parts: &[Range<u64>], step: usize) -> Result<usize> {
+    let turn = sim.cache(host).with_fetch_limit(Some(NO_FETCH)).turn("agent").await?.branching();
+    let (keys, bytes, mut found) = (keys(parts), rand::random::<[u8; 24]>(), 0);
+    if rand::random() {
+        found = turn.resolve(&keys[..]).await?.len() as usize;
+    } else {
+        let mut stream = turn.stream(keys.clone());
+        while let Some(batch) = stream.next().await? {
+            found += batch.len() as usize;
+        }
+        turn.adopt().await?;
+    }
+    for at in (found..keys.len()).step_by(step) {
+        let new = keys[at..].iter().take(step).map(|key| (key.clone(), bytes.to_vec().into()));
+        turn.append(at as u32, new.collect()).await?;
+    }
     Ok(found)
 }
 
@@ -160,11 +182,10 @@ fn a_truncate_after_a_rewind_removes_all_that_the_session_lists_and_the_branch_i
 fn a_turn_that_has_not_waited_for_the_session_s_blocks_erases_none() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
-        let nothing = FetchLimit { max: Duration::ZERO, base: Duration::ZERO, per_block: Duration::ZERO };
         finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
 
         for (host, at) in [(1, 0), (2, 90)] {
-            let turn = sim.cache(host).with_fetch_limit(Some(nothing)).turn("agent").await?.branching();
+            let turn = sim.cache(host).with_fetch_limit(Some(NO_FETCH)).turn("agent").await?.branching();
             let first = 1000 * host as u64;
             turn.append(at, blocks(first..first + 3)).await?;
             sim.rest(2).await;
@@ -196,14 +217,72 @@ fn a_turn_replaces_blocks_that_are_lost() {
 fn a_turn_that_has_computed_the_session_s_blocks_again_replaces_them() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
-        let nothing = FetchLimit { max: Duration::ZERO, base: Duration::ZERO, per_block: Duration::ZERO };
         finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
 
-        let turn = sim.cache(1).with_fetch_limit(Some(nothing)).turn("agent").await?.branching();
+        let turn = sim.cache(1).with_fetch_limit(Some(NO_FETCH)).turn("agent").await?.branching();
         turn.append(0, (0..101).map(|at| (key(at), vec![7; 64].into())).collect()).await?;
 
         assert!(!turn.has_branched());
         assert_eq!(sim.cache(1).read("agent").await?.len(), 101);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_conversation_that_is_shed_and_stored_again_in_several_appends_is_found_and_takes_the_list() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
+        // In the last case its host has the first half.
+        for (step, local) in [(1, 0), (30, 0), (99, 0), (30, 50)] {
+            if local > 0 {
+                sim.cache(1).open("agent").await?.append(blocks(0..local)).await?;
+            }
+            finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+            assert_eq!(compute(&sim, 1, &[0..100, 100..110], step).await?, local as usize);
+
+            for end in [120, 130] {
+                assert_eq!(compute(&sim, 1, &[0..100, 100..end], step).await?, end as usize - 10, "{step}");
+                assert_eq!(sim.cache(2).read("agent").await?.len(), end as u32, "{step}");
+            }
+            sim.cache(0).free("agent").await?;
+            sim.rest(5).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_finds_what_was_stored_again_of_blocks_that_have_been_lost_since() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+        compute(&sim, 1, &[0..100, 100..110], 30).await?;
+        sim.kill(0);
+        sim.rest(5).await;
+
+        assert_eq!(finish(&begin(&sim, 2).await?, &[0..110, 110..120]).await?, 110);
+
+        assert_eq!(sim.cache(3).read("agent").await?.len(), 120);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rewind_and_a_sub_agent_that_are_shed_find_what_they_have_stored_and_erase_nothing() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(3).arg("--spare-copies=never")).await;
+        finish(&begin(&sim, 0).await?, &[0..50, 50..100]).await?;
+
+        for (host, shared) in [(1, 96), (2, 40)] {
+            let own = 1000 * shared;
+            for (end, expected) in [(10, 0), (20, shared + 10), (30, shared + 20)] {
+                let found = compute(&sim, host, &[0..shared, own..own + end], 30).await?;
+                assert_eq!(found as u64, expected, "sharing {shared}");
+            }
+        }
+
+        sim.rest(5).await;
+        assert_eq!(sim.cache(0).read("agent").await?.len(), 100);
         Ok(())
     });
 }
