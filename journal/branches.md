@@ -16,6 +16,7 @@ The limit is the chains' own: at most one dropped block for four that stay. It c
 
 The node decides, since only it knows which blocks are a hybrid's state or were lost, and it answers all ranks alike. It refuses before it takes the payload, and the turn then puts.
 The old tail becomes a chain by listing the same chunks. Only the part of a chunk is copied and written again.
+The shard gives that chain the marks that its chunks have in the session. Without them, other hosts missed a merged chunk that they entered midway.
 
 ## What failed on the way
 
@@ -57,5 +58,4 @@ A conversation that has also rewound stays a branch, with its hits, until the li
 - After an agent has compacted its context, the session lists the dead conversation until the new one is four times as long. The hits stay, but moves, spares and the picker serve the dead one.
   A branch could take the list once that has not grown for a few turns. The parent of a long sub-agent would then be written again each time.
 - A move, a prefetch and a pin do not take branches along.
-- A branch that lists whole chunks has marks only for their first keys. A turn that enters a merged one further on misses it on other hosts.
 - Each put of a branch is a chain of its own, so a new host follows them one after another.

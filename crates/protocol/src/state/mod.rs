@@ -199,10 +199,28 @@ impl ShardState {
             }
             // A repeat only opens the record.
             (Some(record), _) if record.incarnation == self.stamp => {
-                self.keys.write(id, record, 0, op.chunks(), marks)
+                self.keys.write(id, record, 0, op.chunks(), marks);
+                if let SessionOp::CreateChain(new) = op
+                    && let Some(marks) = self.marks_taken_over(new)
+                {
+                    self.keys.add(id.record_key(), &marks);
+                }
             }
             _ => {}
         }
+    }
+
+    /// The marks that a branch's chunks have in its session, at their new positions. Only those lead into a merged chunk.
+    fn marks_taken_over(&self, new: &NewChain) -> Option<Vec<Mark>> {
+        let session = &new.attached_to.as_ref().filter(|_| new.listed_in.is_some())?.session;
+        let listed = &self.sessions.get(session)?.chunks;
+        let index = listed.windows(new.chunks.len().max(1)).rposition(|it| it == new.chunks)?;
+        let [start, len] =
+            [&listed[..index], &new.chunks].map(|all| all.iter().map(|it| it.blocks).sum::<u32>());
+        let moved = |mark: &Mark| {
+            Some(Mark { position: mark.position.checked_sub(start).filter(|it| *it < len)?, ..*mark })
+        };
+        Some(self.keys.marks_of(session).iter().filter_map(moved).collect())
     }
 
     /// Frees a record that no request has named.

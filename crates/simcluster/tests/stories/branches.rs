@@ -286,3 +286,27 @@ fn a_rewind_and_a_sub_agent_that_are_shed_find_what_they_have_stored_and_erase_n
         Ok(())
     });
 }
+
+#[test]
+fn a_turn_on_another_host_enters_a_branch_within_a_merged_chunk() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).small_chunks().arg("--merge-after=2s")).await;
+        let session = sim.cache(0).open("agent").await?;
+        session.append(blocks(0..128)).await?;
+        for first in (128..152).step_by(4) {
+            session.append(blocks(first..first + 4)).await?;
+        }
+        sim.rest(20).await;
+        assert_eq!(sim.client(0).status().await?.chunks, 3);
+        finish(&begin(&sim, 0).await?, &[0..128, 300..302]).await?;
+        sim.rest(2).await;
+
+        for (host, first) in [(1, 132), (2, 140), (3, 148)] {
+            assert_eq!(
+                sim.cache(host).resolve(Vec::from_iter((first..152).map(key))).await?.len(),
+                152 - first as u32
+            );
+        }
+        Ok(())
+    });
+}
