@@ -37,7 +37,7 @@ The question for one machine of 32 cores: does the guest keep up, and the check 
 With 24 it passed five runs of five, each of which took the guest about 600 s of processor time. So it now has 24, and is skipped under 32 cores. Its load, seed and judge are unchanged.
 
 That avoids the saturation, and mends nothing. The optimised build has no debug assertions, and the tests' own was not tried with 24 processors.
-In three of the four cases that were printed, the turn fell back 0.1 to 1.1 s after its shard's new token. Counting silence from that token is the next thing to try.
+In three of the four cases that were printed, the turn fell back 0.1 to 1.1 s after its shard's new token. Silence [now counts from that token](bugs/slow-handover-makes-turns-fall-back.md).
 
 ## Two tests that rested on timing
 

@@ -17,13 +17,17 @@ The turns fell back at the end of the second.
 |---|---|
 | A staged handover waits for the node's others, until the next tick at most | Chosen. It halves the silence and the swaps. A handover whose sibling is stuck loses up to a fifth of a lease |
 | Several swaps in flight | Up to 32 writes from each node, to a store that is slow already |
-| Count silence from the shard's new token | Not built. It would spare a turn whose shard has just come back, but shortens no wait, and needs a bound for a shard that keeps changing hands |
+| Count silence from the shard's new token | Built later: see below |
 
 **Result.** `stories/handovers.rs` stops one of five hosts while etcd answers 600 ms late. Before, turns fell back in 5 seeds of 5. Now they do in 0 of 10, and the slowest takes 608 ms.
 The loop of real runs was not repeated. The checker's judge is unchanged.
 
 **A control had rested on luck.** With the new timing, no random seed of `safeguards::replacing_a_chunk_under_its_old_link` broke its promise.
 It now makes its race on purpose. Without the safeguard 18 of 60 seeds break the same promise, and with it none breaks any.
+
+**A new token is progress.** On [a saturated guest](../ci-on-eight-cores.md#the-guests-check), turns still fell back just after their shard's token. A request's silence now counts from the first token that follows it.
+Later ones do not count, so a shard that keeps changing hands is down after two seconds at most. The price is up to a second more before a fallback on a host that hears etcd and no peer.
+A story stops one of five hosts, with links that are 100 ms late and etcd 300 ms. Before, 7 and 12 of 60 agents fell back in two seeds. Now none does in 20 seeds. The guest was not tried again.
 
 **What stays.** One call that takes most of a second still makes turns fall back. So may two, if a tick falls between the confirmations of one batch.
 The judge times only reads of etcd, so it sees no cause in a slow write or a slow note.

@@ -59,6 +59,8 @@ struct Request {
     command: Command,
     /// When it was submitted, or when its shard last ended a stall by answering another request.
     waits_since: Time,
+    /// When its shard first got a new token since it was submitted.
+    first_token_at: Option<Time>,
     /// See [`crate::state::Entry::followed`].
     followed: u64,
     /// When it was last sent, unless that copy is known to have come to nothing.
@@ -112,6 +114,7 @@ impl Requester {
             slot,
             command,
             waits_since: now,
+            first_token_at: None,
             followed: if has_followed { self.rules } else { 0 },
             in_flight_since: None,
             held_until: now,
@@ -144,11 +147,14 @@ impl Requester {
         }
     }
 
-    /// For how long the shard of `slot` has kept this node waiting.
+    /// For how long the shard of `slot` has kept this node waiting without a sign of progress.
+    ///
+    /// A new token is one, but only once for each request: a shard that keeps changing hands serves nobody.
     pub(super) fn stalled_for(&self, now: Time, topology: &Topology, slot: Slot) -> Duration {
         let counts = |id: &RequestId| !self.open[id].is_withheld || self.open[id].slot == slot;
         let oldest = topology.shard_at(slot).and_then(|config| self.open_in(config).filter(counts).min());
-        oldest.map_or(Duration::ZERO, |id| now.since(self.open[&id].waits_since))
+        let since = |it: &Request| it.first_token_at.unwrap_or(it.waits_since).max(it.waits_since);
+        oldest.map_or(Duration::ZERO, |id| now.since(since(&self.open[&id])))
     }
 
     pub(super) fn stalled<'a>(&'a self, topology: &'a Topology) -> impl Iterator<Item = &'a ShardConfig> {
@@ -228,6 +234,9 @@ impl Requester {
     pub(super) fn issued(&mut self, now: Time, topology: &Topology, config: &ShardConfig, out: &mut Outbox) {
         self.stalls.remove(&config.shard);
         let ids: Vec<_> = self.open_in(config).collect();
+        for id in &ids {
+            self.open.entry(*id).and_modify(|request| _ = request.first_token_at.get_or_insert(now));
+        }
         self.send(now, topology, config, &ids, out);
     }
 
@@ -351,6 +360,23 @@ mod tests {
             _ => None,
         });
         assert_eq!(answers.collect::<Vec<_>>(), [2]);
+    }
+
+    #[test]
+    fn only_a_shard_s_first_new_token_ends_its_silence() {
+        let (mut topology, mut out) = (Topology::default(), Outbox::new(node(0)));
+        let mut requester = Requester::new(Duration::from_secs(1));
+        let at = |seconds| Time::default() + Duration::from_secs(seconds);
+        topology.learn_config(&config(1));
+        requester.submit(at(0), &topology, Slot(0), Command::Cancel(None), &mut out);
+
+        let silences = [2, 3, 4].map(|second| {
+            topology.learn_config(&config(second));
+            requester.issued(at(second.into()), &topology, &config(second), &mut out);
+            requester.stalled_for(at(second.into()), &topology, Slot(0)).as_secs()
+        });
+
+        assert_eq!(silences, [0, 1, 2]);
     }
 
     #[test]
