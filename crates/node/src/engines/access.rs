@@ -33,7 +33,7 @@ pub(crate) struct Caller {
 
 impl Access {
     /// The group that the socket's file lets in.
-    pub(super) fn file_group(&self) -> Option<u32> {
+    pub fn file_group(&self) -> Option<u32> {
         self.group.or(self.admin_group)
     }
 

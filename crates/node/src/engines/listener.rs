@@ -26,7 +26,11 @@ impl Listener {
         let socket = unix_socket()?;
         socket.bind(&address)?;
         // Nobody can connect before `listen`, so the default permissions are never in force.
-        chown(path, None, group)?;
+        if let Some(group) = group {
+            chown(path, None, Some(group)).map_err(|error| {
+                io::Error::new(error.kind(), format!("{error}: add the node's user to group {group}"))
+            })?;
+        }
         fs::set_permissions(path, Permissions::from_mode(if group.is_some() { 0o660 } else { 0o600 }))?;
         socket.listen(BACKLOG)?;
         Ok(Self(UnixListener::from_std(socket.into())?, access))

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use rustix::fs::{Access, access, major, minor, statfs};
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Gid, Resource, getegid, geteuid, getgroups, getrlimit};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_node::{CacheDisk, Config, NodeError};
 
@@ -33,6 +33,10 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
         directory("data", &config.data_dir),
         directory("socket", config.socket.parent().unwrap_or(Path::new("/"))),
     ];
+    if !is_running && !geteuid().is_root() {
+        let own = [getgroups().unwrap_or_default(), vec![getegid()]].concat();
+        findings.extend(foreign_group(config.access.file_group(), &own));
+    }
     findings.extend(config.cache_disk.iter().flat_map(|disk| drives(disk, is_running)));
     let ports =
         config.http.iter().map(|http| http.listen).chain([config.listen]).chain(config.rails.iter().copied());
@@ -65,6 +69,13 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
         findings.push(Finding::new("files", error).fail_if(true, "correct that file, or name another"));
     }
     findings
+}
+
+/// A node can give its socket only to one of its `own` groups.
+fn foreign_group(group: Option<u32>, own: &[Gid]) -> Option<Finding> {
+    let group = group.filter(|group| own.iter().all(|it| it.as_raw() != *group))?;
+    let found = Finding::new("socket", format!("this user is not in the socket's group {group}"));
+    Some(found.fail_if(true, "add the node's user to that group"))
 }
 
 /// Only a port that cannot be had is worth a line.
@@ -231,6 +242,13 @@ mod tests {
         lock.as_file().lock().unwrap();
 
         assert!(is_locked(lock.path(), ""));
+    }
+
+    #[test]
+    fn the_socket_s_group_must_be_one_of_the_user_s() {
+        let verdict = |group| foreign_group(group, &[Gid::from_raw(7)]).map(|it| it.verdict);
+
+        assert_eq!([None, Some(7), Some(8)].map(verdict), [None, None, Some(Failure)]);
     }
 
     #[test]
