@@ -31,7 +31,7 @@ That step alone left 13 and 14 messages for 10 and 64 keys, in the simulator on 
 | A put never waits for a rival | It gives one that was announced under 100 ms ago that long to land | The rival's word comes before its commit. The exhaustive search also showed a second window: the loser hears of the winner's chain before the winner's host does, and finds no blocks there |
 | Strays are always stale, and end after two minutes | They are confirmed by their session's shard, and stay while that can rule out a free | The rule was needed for hits anyway. Adoption needs no new case, and the attached chains of formats 9 to 11 are simply strays, so nothing is moved |
 | Only wholly dead chunks count against a chain | As before, the rest of the last chunk counts too, once | With 1,024 blocks a chunk, everybody who shares a prompt would otherwise open the chain of the first conversation that wrote it |
-| Drops use the tenants' fence, and heirs ask nobody | **Not built.** A branch still asks its origin, and `Command::Fence` stays | That needs a rule for each dropped namespace in etcd, and closes the namespace meanwhile. A drop now first has every node wait for its puts, which closed the one known issue without etcd. The price: two more commits for a branch, which inherits nothing from a silent shard |
+| Drops use the tenants' fence, and heirs ask nobody | **Not built.** A branch still asks its origin, and `Command::Fence` stays | That needs a rule for each dropped namespace in etcd, and closes the namespace meanwhile. A drop now first has every node wait for its puts, which closed the one known issue without etcd. The price: one more commit for a branch, which inherits nothing from a silent shard. The fence [now covers every new chain](bugs/put-in-flight-outlasts-a-drop.md#an-acknowledged-put-came-back) |
 
 ## Figures
 

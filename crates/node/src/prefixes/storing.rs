@@ -34,7 +34,7 @@ pub(super) struct Storing<'a> {
     prefixes: &'a Prefixes,
     piece: &'a Piece<'a>,
     new: &'a [Chunk],
-    /// A try that has ended without an answer. It may yet land, which only lists the same chunks twice.
+    /// A try that has ended without an answer. It may yet land and list the same chunks twice, but not after a drop.
     unconfirmed: Option<Error>,
     /// How many tries have had no answer.
     silences: usize,
@@ -185,14 +185,16 @@ impl<'a> Storing<'a> {
     ) -> Result<Verdict> {
         let (sessions, mut fences) = (&self.prefixes.sessions, 0);
         loop {
+            let since = self.stamp_of(chain);
             let mut record = match lineage.filter(|_| fences < MAX_FENCES) {
-                Some(lineage) => sessions.prepare_branch(lineage, chain, until).await?,
+                Some(lineage) => sessions.prepare_branch(lineage, until).await?,
                 None => NewChain { attached_to: attached_to.clone(), ..NewChain::default() },
             };
-            let (inherited, is_branch) = (record.chunks.clone(), record.branching.is_some());
+            let inherited = record.chunks.clone();
+            record.since = Some(since);
             record.inherited = inherited.iter().map(|chunk| chunk.blocks).sum();
             match sessions.create_chain(chain, record, self.new, self.piece.each_key, until).await? {
-                Verdict::Superseded if is_branch => fences += 1,
+                Verdict::Frozen => fences += 1,
                 Verdict::Applied => {
                     if let Some(home) = lineage.and_then(|it| it.home) {
                         let chunks: Vec<ChunkId> = inherited.iter().map(|chunk| chunk.id).collect();
@@ -204,6 +206,14 @@ impl<'a> Storing<'a> {
                 refusal => return Ok(refusal),
             }
         }
+    }
+
+    /// One that the shard of `chain` has had. Only a shard that was listed since this node last heard of it refuses that.
+    fn stamp_of(&self, chain: &SessionId) -> Stamp {
+        let directory = &self.prefixes.directory;
+        let generation =
+            directory.machine().topology().shard_at(chain.slot()).map_or(0, |it| it.token.generation);
+        directory.last_heard(chain.slot()).max(Stamp { generation, index: 0 })
     }
 
     /// `None` if the shard has not answered.

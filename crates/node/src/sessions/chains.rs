@@ -11,7 +11,7 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::Predecessor;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
-use tensorkeel_protocol::state::{Branching, Command, NewChain, Origin, SessionOp, Verdict};
+use tensorkeel_protocol::state::{Command, NewChain, Origin, SessionOp, Verdict};
 use tokio::time::Instant;
 
 use super::Sessions;
@@ -60,22 +60,15 @@ impl Sessions {
         Some(Lineage { chain: chain.clone(), predecessor, chunks, home })
     }
 
-    /// What `heir` may inherit of `lineage`: that which the directory lists now, and nothing if it does not say.
+    /// What a new chain may inherit of `lineage`: that which the directory lists now, and nothing if it does not say.
     ///
     /// A node that has not heard of a drop would otherwise bring the dropped blocks back. A drop that frees `origin` after
-    /// this fences the shard of `heir` next, and so either finds that chain or has it refused.
-    pub(crate) async fn prepare_branch(
-        &self,
-        lineage: &Lineage,
-        heir: &SessionId,
-        deadline: Instant,
-    ) -> Result<NewChain> {
+    /// this fences every shard next, and so either finds that chain or has it refused. Take its [`NewChain::since`] first.
+    pub(crate) async fn prepare_branch(&self, lineage: &Lineage, deadline: Instant) -> Result<NewChain> {
         let (origin, mut chunks) = (&lineage.chain, lineage.chunks.clone());
         if chunks.is_empty() || self.directory.is_down(origin.slot()) {
             return Ok(NewChain::default());
         }
-        let read = Command::Session(heir.clone(), SessionOp::Read { hold: false });
-        let since = self.directory.commit(heir.slot(), read, deadline, |reply| reply.as_of).await?;
         let record = self.unless_silent(origin, deadline, |until| self.peek_record(origin, until)).await;
         // A prompt is only ever branched from, so nothing else would adopt it.
         if record.as_ref().is_some_and(|it| it.is_recovered) {
@@ -85,8 +78,7 @@ impl Sessions {
         let listed: HashSet<_> = record.iter().flat_map(|it| &it.chunks).map(|chunk| chunk.id).collect();
         chunks.retain(|chunk| listed.contains(&chunk.id));
         let origin = origin.as_chain().zip(record).map(|(head, record)| Origin::of(head, record.incarnation));
-        let branching = origin.filter(|_| !chunks.is_empty()).map(|origin| Branching { origin, since });
-        Ok(NewChain { chunks, branching, ..NewChain::default() })
+        Ok(NewChain { origin: origin.filter(|_| !chunks.is_empty()), chunks, ..NewChain::default() })
     }
 
     /// Creates `chain` as `record` says, with `new` after what it inherits.

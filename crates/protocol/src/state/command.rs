@@ -37,7 +37,8 @@ pub enum Command {
     /// Sent in place of a write whose caller has given up. It yields the write's verdict if that has
     /// landed, and otherwise makes sure that it never will. It lists the session that the write would have.
     Cancel(Option<SessionId>),
-    /// Refuses every branch that was prepared before. So a listing that follows it shows all heirs of what had been freed.
+    /// Refuses every put's chain that was prepared before. So a listing that follows it shows all that earlier puts will
+    /// ever have begun, and all heirs of what had been freed.
     Fence,
     /// Reports uses that have not passed through the log. Without any, it only brings the shard's time up to date.
     Used(Uses),
@@ -49,15 +50,6 @@ pub enum Command {
     Flush,
     /// Cancels this tenant's later writes, unless their senders have [followed](Entry::followed) the rules of this version.
     Erase(Tenant, u64),
-}
-
-/// How a new chain has come by what it inherits.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Branching {
-    /// The chain that listed it,
-    pub origin: Origin,
-    /// at some time after the new chain's shard had this stamp.
-    pub since: Stamp,
 }
 
 impl Command {
@@ -163,7 +155,9 @@ pub struct NewChain {
     /// How many blocks it inherits,
     pub inherited: u32,
     /// and from where.
-    pub branching: Option<Branching>,
+    pub origin: Option<Origin>,
+    /// A stamp that its shard had before this was prepared. A later [`Command::Fence`] refuses it.
+    pub since: Option<Stamp>,
     /// The session for which it is put.
     pub attached_to: Option<AttachedTo>,
     /// Its chunks are those that this epoch of that session lists. A later one may have removed them.
@@ -284,7 +278,7 @@ pub enum Verdict {
     Superseded,
     /// Other blocks stand at that position, or another move is under way.
     Conflict,
-    /// A move holds off appends for a moment.
+    /// A move holds off appends for a moment, or a chain must be prepared again after a [`Command::Fence`].
     Frozen,
     /// Its sender withdrew it before it had landed in this generation, or had yet to follow an erasure.
     Cancelled,

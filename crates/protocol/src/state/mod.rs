@@ -26,8 +26,7 @@ use tensorkeel_core::{NodeId, SessionId, ShardConfig, Slot, Stamp};
 
 pub use attachment::{Anchor, AttachedTo, Terms};
 pub use command::{
-    Branching, Change, Command, Entry, NewChain, Notice, Replacement, Reply, RequestId, Retaining, SessionOp,
-    Verdict,
+    Change, Command, Entry, NewChain, Notice, Replacement, Reply, RequestId, Retaining, SessionOp, Verdict,
 };
 use erasures::Erasures;
 use frees::Frees;
@@ -293,8 +292,8 @@ impl ShardState {
 
     /// Why the chain `id` must not be created, if so.
     fn refusal_of(&self, id: &SessionId, new: &NewChain) -> Option<Verdict> {
-        if new.branching.is_some_and(|it| it.since < self.fence) {
-            return Some(Verdict::Superseded);
+        if new.since.is_some_and(|since| since < self.fence) {
+            return Some(Verdict::Frozen);
         }
         let to = new.attached_to.as_ref().filter(|to| !to.is_stray(id))?;
         if new.listed_in.is_some_and(|epoch| self.session(&to.session).is_none_or(|it| it.epoch != epoch)) {

@@ -116,9 +116,8 @@ impl Sessions {
             to.terms.since = session.map_or(to.terms.since, |it| it.incarnation);
             Arc::new(to)
         });
-        let (record, origin) =
-            (Session::new(now, home, new.chunks.clone()), new.branching.map(|it| it.origin));
-        Session { inherited: new.inherited.min(record.len), origin, attached_to, ..record }
+        let record = Session::new(now, home, new.chunks.clone());
+        Session { inherited: new.inherited.min(record.len), origin: new.origin, attached_to, ..record }
     }
 
     pub(super) fn note_usage(&mut self, now: ShardTime, id: &SessionId, usage: Usage) {

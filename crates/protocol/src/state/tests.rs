@@ -55,8 +55,8 @@ fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() 
     let (mut shard, before) = Shard::with_session(&[]);
     let (chain, origin) = (SessionId::chain(&session().namespace, KeyId(1)), Origin::of(KeyId(2), before));
     let branch = |since| {
-        let branching = Some(Branching { origin, since });
-        let new = NewChain { chunks: vec![chunk(1, 1)], branching, ..NewChain::default() };
+        let (origin, since) = (Some(origin), Some(since));
+        let new = NewChain { chunks: vec![chunk(1, 1)], origin, since, ..NewChain::default() };
         Command::Session(chain.clone(), SessionOp::CreateChain(Box::new(new)))
     };
 
@@ -64,7 +64,7 @@ fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() 
     shard.state = shard.state.into_pieces().0;
 
     let refused = shard.apply(A, 2, branch(before));
-    assert_eq!((refused.verdict, refused.session), (Verdict::Superseded, None));
+    assert_eq!((refused.verdict, refused.session), (Verdict::Frozen, None));
     assert_eq!(shard.apply(A, 3, branch(after)).session.unwrap().origin, Some(origin));
 }
 

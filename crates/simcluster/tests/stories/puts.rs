@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_client::{Key, Version};
 use tensorkeel_simcluster::{LinkFault, NAMESPACE, Shape, Sim, block, blocks, key, story, story_with_seeds};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::attachments::number_owned_by;
 
@@ -282,6 +282,39 @@ fn a_drop_waits_for_the_puts_that_a_host_still_has_under_way() {
             left.extend((!sim.cache(2).resolve(&[key(10 * chat)]).await?.is_empty()).then_some(chat));
         }
         assert_eq!((left, unreachable), Default::default());
+        Ok(())
+    });
+}
+
+#[test]
+fn the_first_try_of_an_acknowledged_put_does_not_bring_it_back_after_a_drop() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(6).arg("--lease=2s")).await;
+        let (delay, start) = (Duration::from_millis(9500), Instant::now());
+        let delay_from_0 = |to| {
+            sim.harm_links(&[0], to, LinkFault::Slow(delay));
+            sim.harm_links(to, &[0], LinkFault::Cut);
+        };
+        // No helper gets across, so the puts go on in the shards of their own side.
+        sim.partition(&[1, 2], &[3, 4, 5]);
+        delay_from_0(&[3, 4, 5]);
+        let put = async |chat: u64| {
+            let put = timeout(Duration::from_millis(1500), put_own(&sim, 0, 10 * chat..10 * chat + 2));
+            (matches!(put.await, Ok(Ok(_))) && start.elapsed() > Duration::from_secs(1)).then_some(chat)
+        };
+        let acknowledged = Vec::from_iter(join_all((0..60).map(put)).await.into_iter().flatten());
+        sim.heal();
+        delay_from_0(&[1, 2, 3, 4, 5]);
+
+        sim.eventually(async || Ok(sim.cache(1).drop_all().await?)).await?;
+
+        assert!(start.elapsed() < delay && !acknowledged.is_empty(), "it shows nothing");
+        sleep_until(start + delay + Duration::from_secs(1)).await;
+        sim.heal();
+        sim.rest(10).await;
+        for chat in acknowledged {
+            assert!(sim.cache(2).resolve(&[key(10 * chat)]).await?.is_empty(), "put {chat} is back");
+        }
         Ok(())
     });
 }
