@@ -325,6 +325,27 @@ def test_a_tenants_checkpoint_goes_with_its_own_session(lone_node: tk.LocalClust
     assert len(acme.resolve(keys)) == 0
 
 
+def test_a_host_that_is_cut_off_gives_its_engines_no_tenants_blocks(small_cluster: tk.LocalCluster) -> None:
+    keys = [b"first", b"second"]
+
+    def found(tenant: str | None) -> list[int]:
+        namespace = tenants.namespace_of(tenant, "model")
+        with_session, without = (Context(layer, namespace, KIB, name) for name in ("agent", None))
+        state = without.checkpoint(0, keys, may_be_state=False)
+        return [len(with_session.find(keys)), len(without.find(keys)), len(state or ())]
+
+    caches = [small_cluster.connect().cache("model", tenant=name) for name in (None, "acme")]
+    for cache in caches:
+        cache.put(keys, [bytes(KIB)] * 2)
+    with closing(Layer(small_cluster.socket(0), TIMEOUT_S)) as layer:
+        assert found("acme") == [2, 2, 2]
+
+        small_cluster.isolate(0)
+        until(lambda: all(cache.resolve(keys).stale for cache in caches))
+
+        assert (found(None), found("acme")) == ([2, 2, 2], [0, 0, 0])
+
+
 def test_a_salt_that_fails_to_name_a_tenant_is_not_taken_for_none(caplog: pytest.LogCaptureFixture) -> None:
     assert not any(map(tenants.is_malformed, [None, "", "tenant", "tenant:a", "tenant:a:b/c d"]))
     assert not caplog.text

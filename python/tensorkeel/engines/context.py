@@ -2,10 +2,12 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
+from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
 import tensorkeel as tk
 from tensorkeel._types import Buffer
+from tensorkeel.engines import tenants
 from tensorkeel.engines.joined import Joined
 from tensorkeel.engines.layer import Layer, Request, Trace
 
@@ -205,7 +207,8 @@ class Context:
     def _gather(self, keys: Sequence[bytes], cache: tk.Cache) -> Joined:
         """By a stream, which waits its turn on the link."""
         batches = cache.stream(keys, timeout=self._layer.timeout).batches()
-        return Joined((blocks, range(len(blocks))) for blocks in batches)
+        usable = takewhile(lambda it: not tenants.may_be_erased(self._namespace, it), batches)
+        return Joined((blocks, range(len(blocks))) for blocks in usable)
 
     def _limited(self, cache: tk.Cache) -> tk.Cache:
         return cache if self._fetches else cache.with_fetch_limit(tk.FetchLimit(max=0))
@@ -228,6 +231,8 @@ class Context:
 
     def _take(self, blocks: tk.Blocks, most: int) -> Joined:
         """The first of ``blocks``, as far as they have the engine's size."""
+        if tenants.may_be_erased(self._namespace, blocks):
+            return Joined()
         count = min(most, blocks.count_of_size(self._block_bytes))
         self.stored += count
         return Joined([(blocks, range(count))])

@@ -213,7 +213,7 @@ class TensorkeelAdapter(L2AdapterInterface):
     def _resolve(self, namespace: str, keys: list[bytes]) -> list[tk.Block]:
         layer = self._layer
         found = layer.attempt(namespace, lambda c: c.resolve(keys, timeout=layer.timeout)) if keys else None
-        return list(found or ())
+        return list(found) if found and not tenants.may_be_erased(namespace, found) else []
 
     def _by_namespace(self, keys: list[Any]) -> dict[str, list[Any]]:
         """The names of their chunks."""

@@ -38,6 +38,7 @@ from tensorkeel.engines import (
     sglang_traces,
     sglang_updates,
     sglang_variations,
+    tenants,
 )
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
@@ -345,6 +346,8 @@ class TensorkeelStorage(HiCacheStorage):
         def stream(keys: list[bytes], skipped: int = 0) -> Iterator[tk.Block]:
             nonlocal given
             for batch in cache.stream(keys[:_MAX_CALL_KEYS], timeout=self._layer.timeout).batches():
+                if tenants.may_be_erased(cache.namespace, batch):
+                    return
                 for position in range(skipped, len(batch)):
                     given += 1
                     yield batch[position]

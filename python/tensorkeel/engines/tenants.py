@@ -4,6 +4,8 @@ import logging
 import re
 from functools import cache
 
+import tensorkeel as tk
+
 _SALT = re.compile(r"tenant:([A-Za-z0-9._-]{1,64})(:|\Z)")
 _MEANT = re.compile(r"\s*tenant\s*:", re.IGNORECASE)
 _MAX_WARNINGS = 64
@@ -36,6 +38,11 @@ def namespace_of(tenant: str | None, namespace: str) -> str:
 def without_tenant(namespace: str) -> str:
     """Undoes `namespace_of`."""
     return namespace.split("/", 2)[-1] if namespace.startswith("~tenant/") else namespace
+
+
+def may_be_erased(namespace: str, blocks: tk.Blocks) -> bool:
+    """Whether they are a tenant's and stale. Engines miss those, since an erasure may have covered them."""
+    return blocks.stale and without_tenant(namespace) != namespace
 
 
 @cache
