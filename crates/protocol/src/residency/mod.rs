@@ -675,19 +675,18 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
-    /// How much of `claim` is neither free nor evictable, and how much of that only views of departed sessions pin.
-    fn unreachable_bytes(&mut self, claim: &Claim) -> (u64, u64) {
+    /// How much of `claim` is neither free nor evictable. If any is, also how much only views of departed sessions pin.
+    fn unreachable_bytes(&self, claim: &Claim) -> (u64, u64) {
         let mut lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
-        let (mut cursor, mut leaving) = (claim.cursor(), 0);
-        let mut may_evict = |id, entry: &Entry<P, T>| {
-            let may_evict = claim.may_evict(id, entry);
-            leaving += if !may_evict && entry.is_leaving() { entry.bytes() } else { 0 };
-            may_evict
-        };
+        let (mut entries, mut leaving) = (self.table.unranked(&claim.cursor()), 0);
         while lacking > 0
-            && let Some(id) = self.table.next_where(&mut cursor, &mut may_evict)
+            && let Some((id, entry)) = entries.next()
         {
-            lacking = lacking.saturating_sub(self.table.get(id).bytes());
+            if claim.may_evict(id, entry) {
+                lacking = lacking.saturating_sub(entry.bytes());
+            } else if entry.is_leaving() {
+                leaving += entry.bytes();
+            }
         }
         (lacking, leaving)
     }

@@ -492,6 +492,15 @@ impl<P: Payload, T> Table<P, T> {
             && self.queued_bytes[Queue::Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR
     }
 
+    /// All entries that a search from the new `cursor` would meet. A sum needs no order, and ranking costs a look at each queue.
+    pub(super) fn unranked(
+        &self,
+        cursor: &Cursor,
+    ) -> impl Iterator<Item = (EntryId, &Entry<P, T>)> + use<'_, P, T> {
+        let last = if cursor.skips_only_copies { Queue::Backed } else { Queue::Unwritten };
+        self.queues[..=last as usize].iter().flatten().map(|&(_, id)| (id, self.get(id)))
+    }
+
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
         self.next_where(cursor, |_, _| true)
