@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::{Attachment, Put, Rank};
-use tensorkeel_core::{BlockInfo, Error, Key, KeyId, Namespace, Result, SessionId, Version};
+use tensorkeel_core::{BlockInfo, Error, Key, KeyHash, KeyId, Namespace, Result, SessionId, Version};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::Anchor;
 use tokio::time::{Instant, timeout};
@@ -80,7 +80,7 @@ impl Prefixes {
             |first: &BlockInfo| self.recent.borrow().has(KeyId::of(&namespace, first.key.as_bytes()));
         let each_key = each_key || after.is_none() && !blocks.first().is_some_and(was_missed);
         let repeats = earlier_places(&blocks);
-        let (mut versions, mut has_stored) = (Vec::with_capacity(blocks.len()), false);
+        let (mut versions, mut has_stored, mut followed) = (Vec::with_capacity(blocks.len()), false, None);
         while let start = versions.len()
             && start < blocks.len()
         {
@@ -110,7 +110,12 @@ impl Prefixes {
                 let storing = Storing::new(self, &piece, &new);
                 let winners = match &attachment {
                     Some(to) => Box::pin(storing.attached(to, anchor)).await.map(|()| None)?,
-                    None => storing.plain(self.lineage(&piece, &new[0])).await?,
+                    None => {
+                        let overtaken = || self.lineage_ahead(followed.as_ref()?, &blocks[..start], &new[0]);
+                        let lineage = self.lineage(&piece, &new[0]).or_else(overtaken);
+                        followed = lineage.as_ref().map(|it| it.chain.clone());
+                        storing.plain(lineage).await?
+                    }
                 };
                 Ok(match winners {
                     Some(winners) => (winners, false),
@@ -205,6 +210,15 @@ impl Prefixes {
         };
         // What the resolve has found may have been merged since.
         self.recent.borrow_mut().take(piece.first_key()).and_then(follow).or_else(|| follow(told()?))
+    }
+
+    /// The same if `chain` ends with the last of the blocks `before`, which another host has put first.
+    ///
+    /// A conversation that changes hosts may overtake its last put. A new chain would leave all the rest at its former home for good.
+    fn lineage_ahead(&self, chain: &SessionId, before: &[BlockInfo], first: &Chunk) -> Option<Lineage> {
+        let last = self.sessions.with_list(chain, |list| list.last())??;
+        let block = before.iter().rev().position(|it| KeyHash::of(it.key.as_bytes()) == last.first_key)?;
+        self.sessions.lineage(chain, &[last.id], block as u32, first)
     }
 
     /// The blocks of `chunks` in `range`. A chunk that lies there only in part is copied.

@@ -10,6 +10,7 @@ mod congestion;
 mod cuts;
 mod dead_hosts;
 mod deltas;
+mod departures;
 mod drives;
 mod durability;
 mod emptied;
