@@ -364,3 +364,33 @@ fn what_the_later_of_many_forks_have_inherited_is_found_after_their_parent_is_cu
         Ok(())
     });
 }
+
+/// Cuts a parent just after the second of the three blocks that its fork has inherited, and seeks the fork by its keys.
+async fn seek_a_fork_after_a_cut_behind(second: u64) -> Result<()> {
+    let sim = Sim::start(Shape::in_memory(3)).await;
+    let parent = sim.cache(0).open("parent").await?;
+    parent.append(blocks(second - 1..second + 2)).await?;
+    sim.cache(1).fork("parent", "fork", None).await?.append(blocks(0..4)).await?;
+
+    parent.replace_from(2, blocks(10..13)).await?;
+    sim.rest(8).await;
+
+    let keys = Vec::from_iter((second - 1..second + 2).chain(0..4).map(key));
+    let found = sim.cache(2).resolve(&keys).await?.len();
+    ensure!(found == 7, "only {found} are found");
+    Ok(())
+}
+
+#[test]
+fn a_fork_is_found_beyond_its_parents_cut() {
+    story(async || seek_a_fork_after_a_cut_behind(69_001).await);
+}
+
+/// Expected to fail: the last sampled key names only the parent, and a search follows no earlier one.
+#[test]
+#[should_panic(expected = "the fork is hidden")]
+fn a_fork_is_found_beyond_a_cut_that_follows_a_sampled_key() {
+    let run = tensorkeel_simcluster::run(async || seek_a_fork_after_a_cut_behind(69_003).await, 0).unwrap();
+    assert!(!run.log.contains("only 2 are found"), "the fork is hidden");
+    assert!(run.has_passed, "{}", run.log);
+}
