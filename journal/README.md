@@ -6,7 +6,7 @@ figures come from a busy machine, and only those taken side by side can be compa
 
 ## The main job
 
-Decisions: [where its time goes](the-main-job.md), [tracing a request](tracing-a-request.md), [checking a byte once](checking-a-byte-once.md), [long sessions on two cores](two-cores.md), [why a byte costs more in the job](memory-is-the-limit.md), [the threads of a check](threads-of-a-check.md), [what a moved byte costs](cost-of-a-byte.md), [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [sharing cutoffs](sharing-cutoffs.md), [a backlog of turns](a-backlog-of-turns.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [news of an outage](news-of-an-outage.md), [backing off from the dead](backing-off-from-the-dead.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md), [writes beside reads](writes-beside-reads.md).
+Decisions: [where its time goes](the-main-job.md), [tracing a request](tracing-a-request.md), [checking a byte once](checking-a-byte-once.md), [long sessions on two cores](two-cores.md), [why a byte costs more in the job](memory-is-the-limit.md), [overlapping requests](overlapping-requests.md), [the threads of a check](threads-of-a-check.md), [what a moved byte costs](cost-of-a-byte.md), [the slowest turns](the-slowest-turns.md), [fewer bytes for them](fewer-bytes-for-the-tail.md), [the oldest fetch first](oldest-fetch-first.md), [forks onto every host](forks-onto-every-host.md), [fetching runs](fetch.md), [twice as fast a fetch](a-faster-fetch.md), [relaying contexts](relaying-contexts.md), [spare copies](spare-copies.md), [the cost of a small turn](cost-of-a-turn.md), [the cost of upkeep](cost-of-upkeep.md), [overload](overload.md), [shedding and admission](shedding.md), [shedding conversations](shedding-conversations.md), [sharing cutoffs](sharing-cutoffs.md), [a backlog of turns](a-backlog-of-turns.md), [unknown keys](unknown-is-not-absent.md), [turns without a quorum](turns-without-a-quorum.md), [news of an outage](news-of-an-outage.md), [backing off from the dead](backing-off-from-the-dead.md), [routing by cost](routing-by-cost.md), [serving more](serving-more.md), [writes beside reads](writes-beside-reads.md).
 
 **What its bugs taught.** A slow answer that is taken for "absent" adds load, and [can be wrong](bugs/branch-lets-a-losing-put-win.md). Work on the control thread must be paced, or [heartbeats queue behind it](bugs/resolve-flood-freezes-the-node.md).
 
@@ -48,7 +48,7 @@ Decisions: [links and rates](links-and-rates.md), [several cards](rails.md), [pa
 
 ## Operating
 
-Decisions: [sizing](sizing.md), [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [many leaving at once](many-hosts-leave.md), [tenants](tenants.md), [explaining a miss](explaining-misses.md), [Kubernetes](kubernetes.md).
+Decisions: [sizing](sizing.md), [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md), [hosts that leave](hosts-that-leave.md), [a thousand hosts](a-thousand-hosts.md), [many leaving at once](many-hosts-leave.md), [tenants](tenants.md), [explaining a miss](explaining-misses.md), [a stranger's trial](a-strangers-trial.md), [Kubernetes](kubernetes.md).
 
 **What its bugs taught.** A drain must check [what its target really has](bugs/drain-drops-tail.md). An etcd that has lost writes can repeat its revisions, so [note each write on a disk first](bugs/rollback-without-a-witness.md). A tenant hides in a namespace, so [every comparison must know of it](bugs/tenants-were-forgotten.md).
 
@@ -60,7 +60,7 @@ Decisions: [the first build](first-build.md), [local clusters](local-clusters.md
 
 ## Figures
 
-See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [the third's](third-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [1,152 hosts on them](a-second-fleet.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
+See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [the third's](third-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [1,152 hosts on them](a-second-fleet.md) and [again](a-third-fleet.md), [this release beside the last](fourth-round-benchmarks.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md).
 
 ## Bugs
 

@@ -56,7 +56,7 @@ With the patch, a node that has had a large fetch within ten seconds evicts its 
 | all that was kept, and the patch | **10,156; 48,894** | **2,297; 310**, with four takeovers | 4,485; 2,030 |
 
 So keys can cost what sessions do, but seed 1 lost live conversations, probably where a move had saved them. The copies that [a reader now keeps](#a-chain-that-was-only-read) may have added to that.
-The mend should make what has left a spare, so that only live chains are ever moved or waited for. Without the patch, seed 2 had 3,699 ms and missed 2,230 blocks in the first sitting.
+The mend should make what has left a spare, so that only live chains are ever moved or waited for. [That was tried later](overlapping-requests.md), and lost. Without the patch, seed 2 had 3,699 ms and missed 2,230 blocks in the first sitting.
 
 **In vain,** each within the noise of a bare fetch on two cores an end (0.34 to 0.43 s/GB, in two runs): 2 or 4 lanes, pinned threads, `SCHED_BATCH`, `splice`, pieces of 2 MiB and `SO_RCVLOWAT`.
 Receiving in place, reads of 64 KiB and socket buffers of 256 KiB were worse. Reads of 512 KiB and socket buffers of 4 MiB each gave 7 to 15% more bytes a second, and were not tried in the job.

@@ -86,6 +86,11 @@ impl Feed {
         });
     }
 
+    /// The next view is not given before then, unless the fetch ends.
+    pub(crate) fn hold_until(&self, due: Instant) {
+        self.update(|backlog| backlog.due.set(due));
+    }
+
     /// Every view from now on is marked stale.
     pub(crate) fn mark_stale(&self) {
         self.update(|backlog| backlog.is_stale.set(true));

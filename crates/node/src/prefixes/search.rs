@@ -45,6 +45,10 @@ const FOUND_PER_MISSED: usize = 4;
 const BRIEF_COUNT: Duration = Duration::from_millis(15);
 /// It leaves this fraction of its time for the answer, if turns are waiting to be admitted.
 const EARLY_DIVISOR: u32 = 16;
+/// Checking or fetching so many full chunks keeps a processor busy for a tenth of a second.
+const LONG_CHUNKS: u64 = 32;
+/// A stream that follows such a fetch gives nothing before that ends, for up to this long.
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
 
 /// What lasts as long as the views of a search: the named sessions that some blocks are from, and its own record.
 type Guard = (Vec<InUse>, Option<Ticket>);
@@ -200,6 +204,11 @@ impl Prefixes {
         if search.is_done() {
             return search;
         }
+        if let Some(feed) = feed.filter(|_| search.follows_a_long_fetch()) {
+            // Checking what is here would take processors from the fetch that both requests wait for.
+            let now = Instant::now();
+            feed.hold_until(now + LONGEST_HOLD.min(deadline.saturating_duration_since(now) / 2));
+        }
         let rank = Rank::of_keys(&query.keys);
         let seat = search.take_seat(gate, rank).await;
         let is_overloaded = || self.store.memory().keeps_turns_waiting();
@@ -220,6 +229,16 @@ impl Prefixes {
 }
 
 impl Search<'_> {
+    /// Whether it has found much, and more of that chain is on its way for an earlier request.
+    fn follows_a_long_fetch(&self) -> bool {
+        let memory = self.prefixes.store.memory();
+        let bytes: u64 = self.parts.iter().map(|(chunk, _)| u64::from(chunk.bytes())).sum();
+        let long_bytes = LONG_CHUNKS * memory.chunk_size().bytes() as u64;
+        let chain = || memory.last_user(self.parts.last()?.0.id());
+        bytes >= long_bytes
+            && chain().is_some_and(|it| self.prefixes.sessions.arriving_bytes(&it) >= long_bytes)
+    }
+
     /// `None` if it is shed, and must do with what is here. It pins nothing while it waits, if it can help it.
     async fn take_seat(&mut self, gate: &Rc<Gate>, rank: Rank) -> Option<Seat> {
         match gate.try_enter(&self.prefixes.directory, rank) {

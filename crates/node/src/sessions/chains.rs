@@ -185,6 +185,15 @@ impl Sessions {
         absent.unwrap_or_default()
     }
 
+    /// The size of the chunks of `chain` that are on their way here.
+    pub(crate) fn arriving_bytes(&self, chain: &SessionId) -> u64 {
+        let arriving = |copy: &SessionCopy<_>| {
+            let chunks = copy.chunks().iter().filter(|it| !is_in_memory(it) && self.holdings.may_have(it));
+            chunks.map(|held| u64::from(held.chunk.bytes)).sum()
+        };
+        self.holdings.with_copy(chain, arriving).unwrap_or(0)
+    }
+
     /// Fetches what the former homes of `chain` still have. Returns whether they have nothing more, if they are to be released.
     ///
     /// The put that made this node its home may have given up before it could ask, or found them silent.
