@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Unless a file says otherwise, its
-figures come from a busy machine, and only those taken side by side can be compared. [The second round, in one page](second-round.md) lists its decisions with their commits.
+figures come from a busy machine, and only those taken side by side can be compared. [The second round, in one page](second-round.md) lists its decisions with their commits. [The fourth](the-fourth-round.md) has each of its goals, and what stands in the way.
 [The faults that we had admitted](admitted-faults.md) says what has become of each.
 
 ## The main job
