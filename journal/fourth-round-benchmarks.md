@@ -115,3 +115,20 @@ Our own tail was 1.1 and 2.5 times that of the first sitting, for the same commi
 ## Not run
 
 Time ran out before a third seed of Mooncake, Mooncake on `workday`, `bench/BASELINE`, `workday` with sessions and the whole 60 s of `turns`.
+
+## Goals that had no quiet figure
+
+These are single runs of e8f29156, one after another on a third such machine, in the same build. No block was wrong, and no turn failed unless that is said.
+
+| | measured | goal |
+|---|---|---|
+| `estuary.py losses --seed 11` | 1,112 ms, of which 683 are retries; 82 missed blocks | 700 ms: **missed.** 0.02%: met |
+| `estuary.py agents --load 2 --seed 1` | 33 s, of which 26 are queueing. The median is 4.9 s, **292 of 3,874 turns failed,** and 36,737 blocks were missed | three floors, 1,024 ms: **missed** |
+| `generate.py workday --by-keys --seed 11`, with `--node-arg=--packing=never` | 492 ms, or 1.11 floors, with no miss | 1.3: met |
+| its `payload_cores_at_full_size` | 23.9 | 10: **missed** |
+| `estuary.py hybrid --seed 11` | 424 ms, with a floor of 460 and no miss | within 5% of small chunks, which were not run |
+| `stress.py agents --stalling 3`: turns over 50 ms | 2.8% in the first 5 s, then 1.1% to 1.9% | 4%: met |
+| `stress.py agents --by-keys` with two of 24 hosts dead: turns that miss | 0.5% in the first 10 s, then 0.1% to 0.2%. None was shed | 5%: met |
+| `stress.py scan`, of a sixth of the drives | no miss, and a tail of 14 ms | none evicted: met, but that is no test of it |
+
+The dead hosts were `--seconds 60 --step 10 --memory 8 --fault 10:kill:11:600 --fault 10:kill:17:600 --seed 2`.
