@@ -136,3 +136,8 @@ Times were put on one machine's clock, to within 1.4 ms, and no call was widened
   The judge excuses a loss from the restart until all are ready, for any session. Without that excuse it reports 16 sessions and 7 stale answers, all after the restart. They were not matched to those shards.
 - Misses were not judged, since the load fills memory. Nor were weights, tenants, ranks, erasure or the loss of power. A stall of any node excuses a slow call or a fallback anywhere, and there were 829, so those rules prove little.
 - The replay beside it failed no turn of 443,862. Its tail was 3,942 ms, it missed 0.19%, and 597 turns could not store their blocks.
+
+## Once more, at 167a1bc2
+
+After those runs came the unranked sum of evictable memory, [four cuts of upkeep](cost-of-upkeep.md) and the fence of every new chain. One of the cuts acts only with more than 16 owners.
+Does the fleet still fail no turn and miss nothing when calm? Do the messages fall as computed? Does the sum shorten the tail when racks die? The same cluster answers that in three runs.
