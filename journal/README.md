@@ -60,7 +60,7 @@ Decisions: [the first build](first-build.md), [local clusters](local-clusters.md
 
 ## Figures
 
-See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [the third's](third-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [1,152 hosts on them](a-second-fleet.md) and [again](a-third-fleet.md), [this release beside the last](fourth-round-benchmarks.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md), [the last check of this release](the-last-check.md).
+See [Estuary's baseline](estuary-baseline.md), [what the fixes cost](cost-of-the-fixes.md), [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [the third's](third-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [a fleet on them](a-fleet-on-separate-machines.md), [1,152 hosts on them](a-second-fleet.md) and [again](a-third-fleet.md), [this release beside the last](fourth-round-benchmarks.md), [evidence for the promises](evidence-for-the-promises.md), [runs of the checks](runs-of-the-checks.md), [the last check of this release](the-last-check.md), [an hour of campaigns](an-hour-of-campaigns.md).
 
 ## Bugs
 

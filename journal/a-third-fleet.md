@@ -141,3 +141,20 @@ Times were put on one machine's clock, to within 1.4 ms, and no call was widened
 
 After those runs came the unranked sum of evictable memory, [four cuts of upkeep](cost-of-upkeep.md) and the fence of every new chain. One of the cuts acts only with more than 16 owners.
 Does the fleet still fail no turn and miss nothing when calm? Do the messages fall as computed? Does the sum shorten the tail when racks die? The same cluster answers that in three runs.
+
+It was borrowed for about 80 core-hours, and had other machines. Each row is one run of seed 1, with 7672f9b3's figure in brackets. **No turn failed, and no block was wrong.**
+
+| | limit, ms | the same beside the turns | median | slowest 1% | of bystanders | missed | messages a turn | the nodes' ms a turn |
+|---|---|---|---|---|---|---|---|---|
+| sessions | 16 | 44 (95) | 8.8 (10.6) | **82** (162) | | 0 | 20.2 (24.0) | 4.5 (5.0) |
+| by keys | 33 | 45 (41) | 8.5 (10.5) | **123** (115) | | 0 | 22.5 (25.6) | 5.0 (5.3) |
+| racks die, sessions | 23 | 167 | 12.5 (19.2) | **2,915** (3,757) | 1,458 (1,730) | 0.36% (0.37) | 52 (56) | 14.8 (16.5) |
+
+| the slowest 1%, ms | queue | open | resolve | check | append | recompute |
+|---|---|---|---|---|---|---|
+| sessions | 5 | 30 | 25 | 1 | 22 | 0 |
+| by keys | 4 | 0 | 76 | 2 | 41 | 0 |
+| racks die | 201 | 445 | 318 | 4 | 316 | 1,631 |
+
+The messages fell as computed: marks from 3.2 to 1.1 a turn, and the drives' pings from 2.1 to 1.4. The three starts took 0.80 to 0.96 million of etcd's messages.
+**Every goal for a tail is still missed,** the calm ones by 2.6 and 1.9 times. One run on other machines cannot show that the sum has shortened a tail. Over half of that tail is now the charge for missed blocks, which did not change.

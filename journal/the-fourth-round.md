@@ -60,10 +60,10 @@ An independent reviewer (a model) compiled this from the code, the tests and the
 
 | goal | latest | what stands in the way | |
 |---|---|---|---|
-| A calm tail of 39 to 51 ms, with no failure or miss | **94 to 166 ms** in six runs, with neither | Starved machines' own turns, and two round trips each for an open and an append | [fleet](a-third-fleet.md#why-the-last-are-last) |
+| A calm tail of 39 to 51 ms, with no failure or miss | **82 to 166 ms** in eight runs, with neither | Starved machines' own turns, and two round trips each for an open and an append | [fleet](a-third-fleet.md#why-the-last-are-last) |
 | When racks die no turn fails, and bystanders take twice their calm tail | None fails; **11 and 45 times** | Repair does not pace itself by the turns' delay, and some hosts get ten shares | [fleet](a-third-fleet.md#why-the-last-are-last) |
 | Stopping racks costs no miss. A start takes a million of etcd's messages | **0.007%; 0.88 to 1.05** | The same overrun hosts. The excess of messages is not traced | [fleet](a-third-fleet.md#the-runs) |
-| Upkeep does not grow with the fleet | Each reaction has a budget but one. 24 messages a turn, from 40 | Every holder asks every owner for marks | [budgets](../docs/feedback.md) |
+| Upkeep does not grow with the fleet | Each reaction has a budget but one. 20 messages a turn, from 40 | Every holder asks every owner for marks | [budgets](../docs/feedback.md) |
 | A host that keeps pausing delays only its own turns | Within 5 s, in the simulator. Unmeasured on processes | | [slow](slow-machines.md#hosts-that-stall) |
 | 90% of the goodput at three times capacity | **79%,** and 6% at four times, in busy debug builds. Never run by keys | Nothing knows how late a turn is when it begins | [backlog](a-backlog-of-turns.md) |
 | `losses` in 700 ms. A scan evicts no conversation from the drives. A pin during the open. `slow-link-stalls-all-writes`, `slow-drive-is-missed` and `restarted-host-stays-unready` | | Not attempted | [known](../docs/known-issues.md) |
@@ -87,8 +87,8 @@ An independent reviewer (a model) compiled this from the code, the tests and the
 | Adapters miss a tenant's `stale` blocks | Met, with a test for vLLM's and transformers' code only | Hosts that are cut off together mark nothing | [erasure](bugs/cut-off-host-serves-an-erased-tenant.md) |
 | A turn that branches waits for no backup | **A short rewind still does** | One entry would have to keep the tail and append. Not attempted | [branches](branches.md) |
 | Earlier releases' data opens whole, also from full drives and after kills | Met for the fixtures and a real 98f251a8. Only 765fa00e's import is killed | Full drives were not tried, and `upgrade-evicts-from-warm-drives` stays | [check](the-last-check.md#what-no-tester-had-seen) |
-| Clients' records under faults keep the promises, on the final commit | No wrong answer or loss in 850,000 calls, nor in 165,664 on the fleet. **Both were of 7672f9b3** | The runs were short, and none judged the erasure of freed blocks. Two met known issues, and a proxy's hang is open | [check](the-last-check.md), [fleet](a-third-fleet.md#the-record) |
-| An hour of the simulator's campaigns | Not finished when this was written | Its first minutes showed that a parent's cut can hide a fork from a search | [known](../docs/known-issues.md#blocks-that-exist-and-are-not-found) |
+| Clients' records under faults keep the promises, on the final commit | No wrong answer or loss in 850,000 calls, nor in 165,664 on the fleet. Both were of 7672f9b3. A shorter check of 167a1bc2 had **one needless `stale` mark and one miss** | The runs were short, and none judged the erasure of freed blocks. Two met known issues, and a proxy's hang is open | [check](the-last-check.md), [fleet](a-third-fleet.md#the-record) |
+| An hour of the simulator's campaigns, with every failing seed traced | Run, with no wrong byte, crash or hang. **Of 90 failing seeds, 12 are not traced,** and 29 were sorted only by their configuration | One death can cost a session whose writes had excluded returned holders. [That mend](readmit.patch) came too late | [campaigns](an-hour-of-campaigns.md) |
 | Nothing is 10% slower than 98f251a8, unless that bought something | **`turns`: 1.5 to 2 times the tail, and over 4 times the median. `workday`: 16 to 31% on the median** | At 7672f9b3. Hits are now checked, which explains only part. One `workday` missed 1,802 blocks, untraced | [timings](fourth-round-benchmarks.md) |
 | Time Mooncake and `bench/BASELINE` again | Mooncake has 2.9 and 5.8 times our tail, and **under half of our median;** not run | | [timings](fourth-round-benchmarks.md#beside-mooncake) |
 | CI in 25 minutes; a release build in four | **65** on eight cores; **over 18** on 32 | The engines' imports. Sixteen units take three minutes, but their cost to a turn is unmeasured | [CI](ci-on-eight-cores.md), [build](the-main-job.md#at-a37786c4) |
