@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import pytest
+import torch
 from harness.models import TINY
 from harness.process import running
 from harness.vllm_server import Vllm, connector
@@ -25,6 +27,9 @@ CONFIG = {
 FLAGS = ["--load-format", "dummy", "--block-size", 256, "--kv-cache-dtype", "fp8", "--tokenizer-mode", "hf"]
 
 
+@pytest.mark.skipif(
+    not torch.cpu._is_avx512_bf16_supported(), reason="vLLM has this model's kernels only for AVX-512 BF16"
+)
 def test_a_hit_gives_the_tokens_of_a_cold_run_and_control_other_blocks_give_others(tmp_path):
     model = shutil.copytree(TINY, tmp_path / "model", ignore=shutil.ignore_patterns("*.safetensors"))
     (model / "config.json").write_text(json.dumps(CONFIG))
