@@ -88,7 +88,7 @@ An independent reviewer (a model) compiled this from the code, the tests and the
 | A turn that branches waits for no backup | **A short rewind still does** | One entry would have to keep the tail and append. Not attempted | [branches](branches.md) |
 | Earlier releases' data opens whole, also from full drives and after kills | Met for the fixtures and a real 98f251a8. Only 765fa00e's import is killed | Full drives were not tried, and `upgrade-evicts-from-warm-drives` stays | [check](the-last-check.md#what-no-tester-had-seen) |
 | Clients' records under faults keep the promises, on the final commit | No wrong answer or loss in 850,000 calls, nor in 165,664 on the fleet. Both were of 7672f9b3. A shorter check of 167a1bc2 had **one needless `stale` mark and one miss** | The runs were short, and none judged the erasure of freed blocks. Two met known issues, and a proxy's hang is open | [check](the-last-check.md), [fleet](a-third-fleet.md#the-record) |
-| An hour of the simulator's campaigns, with every failing seed traced | Run, with no wrong byte, crash or hang. **Of 90 failing seeds, 12 are not traced,** and 29 were sorted only by their configuration | One death can cost a session whose writes had excluded returned holders. [That mend](readmit.patch) came too late | [campaigns](an-hour-of-campaigns.md) |
+| An hour of the simulator's campaigns, with every failing seed traced | Run, with no wrong byte, crash or hang. **Of 90 failing seeds, 13 are not traced,** and 29 were sorted only by their configuration | One death can cost a session whose writes had excluded returned holders. [That mend](readmit.patch) came too late | [campaigns](an-hour-of-campaigns.md) |
 | Nothing is 10% slower than 98f251a8, unless that bought something | **`turns`: 1.5 to 2 times the tail, and over 4 times the median. `workday`: 16 to 31% on the median** | At 7672f9b3. Hits are now checked, which explains only part. One `workday` missed 1,802 blocks, untraced | [timings](fourth-round-benchmarks.md) |
 | Time Mooncake and `bench/BASELINE` again | Mooncake has 2.9 and 5.8 times our tail, and **under half of our median;** not run | | [timings](fourth-round-benchmarks.md#beside-mooncake) |
 | CI in 25 minutes; a release build in four | **65** on eight cores; **over 18** on 32 | The engines' imports. Sixteen units take three minutes, but their cost to a turn is unmeasured | [CI](ci-on-eight-cores.md), [build](the-main-job.md#at-a37786c4) |
