@@ -53,3 +53,8 @@ A third, which has a lost put explained, failed about one run in twenty under lo
 
 With the libraries built already, the builds took 12 minutes, the guests 6, and the tests of Rust, Python and the upgrade 13. The engines reached their last files after 26.
 There three files that spawn ran side by side, beside a linter, and the machine ran out of memory. So those now run after the others, two at a time. The two largest filled the memory even by themselves, and so run alone.
+
+## A processor without AVX-512
+
+At 167a1bc2 the whole run took 62 minutes on eight such cores with 64 GiB, with third-party crates built. One test failed, every time: vLLM's kernels for DeepSeek V4 are only in its library for AVX-512 BF16, so it cannot load that model.
+The test is now skipped on such processors. `test_vllm_groups.py` still compares the bytes of those layers there.
