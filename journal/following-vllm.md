@@ -47,6 +47,16 @@ Wrong guesses: a function that `collective_rpc` runs is given a wrapper of the w
 The second row cannot be measured on such a machine. With three engines taking 30 turns in rotation, the medians were 198 ms with us, and 183 and 197 for two without. The fastest turns were 114, 110 and 126.
 Timing the connector's own calls in four such turns gave 1 to 4 ms before the step, and under 0.5 ms in it. The third row is [now 8% over](lookups-between-steps.md#from-the-thread-that-reads-requests).
 
+At 167a1bc2 it ran once on eight idle cores without AVX-512.
+
+| ms | vLLM alone | with us | goal |
+|---|---|---|---|
+| first token, idle | 27.0 | 31.4 | 5 more: met |
+| with 100,000 tokens that vLLM holds | 171 (140 to 223) | 172 (146 to 210) | 10 more: met, within that noise |
+| p99 gap | 20.2 | 22.8 | 10% more: **missed**, at 13% |
+
+What is left of the gap is the connector's own work in vLLM's threads: 0.6 ms in a step of one request, and 1.2 in one of 64.
+
 ## Places, siblings and shares
 
 - A request that finds all sixteen places taken looks with a fetch limit of 0. If nothing is shed, that is its answer. A new prompt beside 24 slow fetches took 0.03 s, as alone, and had taken 4 s.

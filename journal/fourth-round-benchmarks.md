@@ -66,7 +66,17 @@ Each seed of 167a1bc2 was followed by `agents --by-keys`, with seeds 1 to 3, and
 
 `estuary.py estuary --set real_block_bytes=2097152`, cut to 20 s, was run twice at the end of that sitting. Both times a node gave no answer for 30 s, at sessions 9,802 and 13,557 of 60,000. A build of shortly before had failed likewise on a cold machine.
 The cores waited 1,686 s for their host in those five minutes, and 681 s in the earlier sitting. 7672f9b3 had got through it on another machine, with a tail of 14 s.
-So the cause may be the machines, or [the cuts of upkeep](cost-of-upkeep.md), or another change since. **Running both commits on one machine would tell, and was not done.**
+So the cause may be the machines, or [the cuts of upkeep](cost-of-upkeep.md), or another change since.
+
+167a1bc2 then ran on a machine whose cores hardly waited, between two runs of itself without those cuts. **It got through its set-up,** so the machines are the likelier cause. No turn failed, and no block was missed.
+
+| one run each | `tail_ms` | `p50_ms` | messages a turn | the nodes' µs a turn |
+|---|---|---|---|---|
+| without the cuts, first on a cold machine | not ended after 125 s | | | |
+| 167a1bc2 | **4,519** | 303 | 21.1 | 3,769 |
+| without the cuts | 2,511 | 137 | 24.9 | 3,945 |
+
+The cuts save 15% of the messages and 4% of the time. Both runs had 31 of 32 cores busy, so one pair cannot say whether they lengthen the tail. On [separate machines](a-third-fleet.md#once-more-at-167a1bc2) the tails were like the earlier ones or shorter.
 
 ## `turns`
 

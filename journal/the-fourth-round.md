@@ -27,7 +27,7 @@ An independent reviewer (a model) compiled this from the code, the tests and the
 |---|---|---|---|
 | Today's releases and models | Met for vLLM 0.32 and 0.36, and SGLang 1.0.2. CI leaves out 0.35 | Three of the five new families have only their bytes compared, on layers written by hand | [vLLM](following-vllm.md), [groups](groups-from-the-engine.md) |
 | Half as many of vLLM's functions replaced | **17** of 29 | The rest have no public counterpart | [vLLM](following-vllm.md#releases) |
-| First token: 5 ms more when idle, 10 with 100,000 tokens held. Gaps 10% longer | 1.3 ms: met; **14 ms;** 8%: met. All busy | The second is within that machine's noise, and was never run on a quiet one | [vLLM](following-vllm.md#what-the-connector-costs), [gaps](lookups-between-steps.md) |
+| First token: 5 ms more when idle, 10 with 100,000 tokens held. Gaps 10% longer | 4.4 ms and 1.5: met; **13%,** and 8% in an earlier run | The second's noise is larger than its goal. A step takes 0.6 to 1.2 ms longer, and a new request's first one more | [vLLM](following-vllm.md#what-the-connector-costs), [gaps](lookups-between-steps.md) |
 | Sub-agents cost no hit. Forty sessions at once all hit. Ranks agree exactly | Met, with tests. The eight wrong answers are off the list | Moves, pins and the picker leave out branches. Nothing estimates whether computing would be sooner | [branches](branches.md), [waiting](waiting-by-progress.md), [ranks](ranks-name-their-requests.md) |
 | SGLang loads 1.6 GB in 0.15 s | 0.08 to 0.10, and **0.14 to 0.20** with `layer_first`, busy | That makes 12,000 views under the GIL. Each run also had one load of 0.75 s or more, untraced | [SGLang](sglang-by-operation.md#figures) |
 
@@ -37,7 +37,7 @@ An independent reviewer (a model) compiled this from the code, the tests and the
 |---|---|---|---|
 | A search and a put in 8 messages. 2,000 lines fewer | Met: a story holds the first, and their commits removed 2,508 | `Command::Fence` stays, since its replacement needs etcd | [puts](plain-puts.md), [index](sparse-index.md) |
 | `harbor --hosts 50` by keys: 21 messages, and then 12 and 1,200 µs | 18, which no test holds; **1,770 to 1,920 µs** | A lookup, a word and a commit are eight, and merging the first two would let two puts win | [messages](threads-of-a-check.md#a-wrong-guess) |
-| `harbor` by keys on 400 hosts in 25 ms; `estuary` in 50, on 32 cores | **9.8 s,** missing 900,300 blocks; **14 s** | The nodes alone need 30 cores, and their profile has no large item. Four cuts of upkeep have not run at this size | [upkeep](cost-of-upkeep.md) |
+| `harbor` by keys on 400 hosts in 25 ms; `estuary` in 50, on 32 cores | **9.8 s,** missing 900,300 blocks; **4.5 s** | The nodes alone need 30 cores, and their profile has no large item. Four cuts of upkeep gained 4%. On starved machines `estuary`'s set-up times out | [upkeep](cost-of-upkeep.md) |
 | With two of 24 hosts dead, 5% of turns shed or miss | 0.1 to 0.2%: met, in one run | | [puts](plain-puts.md#figures) |
 | No fewer hits on `conversation`, `hot` and `archive` | Equal, in one run each, two at a twentieth of the load or less | At its full load `hot` by keys misses 27,110 blocks, and one starved pair missed 20,361 against 37. Neither is traced | [index](sparse-index.md#figures) |
 | 300 hosts put one prompt: 1.1 copies on the drives | Unmeasured. Forty hosts without drives agree on one version | | [puts](plain-puts.md) |
